@@ -37,6 +37,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a running cluster change its formats?](upgrades.md) | By one committed switch, once every member runs the new release |
 | [What does it take to refuse releases 0.3 and 0.4?](refusing-0.3-and-0.4.md) | A refusal at the greeting, and one command that raises older formats |
 | [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
+| [How does a running cluster change its f?](changing-f.md) | Copies follow the wanted f at once. The promise rises last and falls first |
 | [When must copies be in two racks?](two-racks.md) | Whenever two racks count, hedges included |
 
 ## Storage

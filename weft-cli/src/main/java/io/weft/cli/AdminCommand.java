@@ -76,11 +76,7 @@ final class AdminCommand {
             System.out.println("node.id=" + newId);
             System.out.println("listen=" + listen);
             System.out.println("faults=" + report.faults());
-            System.out.println("seeds="
-                    + nodes.stream()
-                            .filter(Status.Node::voter)
-                            .map(Status.Node::address)
-                            .collect(Collectors.joining(",")));
+            System.out.println("seeds=" + voters(report));
             System.out.println("data.dir=node" + newId);
             Optional.ofNullable(report.archive())
                     .ifPresent(archive -> archive.nodeSettings().forEach(System.out::println));
@@ -111,7 +107,7 @@ final class AdminCommand {
         }
     }
 
-    /** The drain is done, so nothing here fails the command. */
+    /** The change is done, so nothing here fails the command. */
     private static void warnOfSurvival(ServerOptions server) {
         String unknown = "weft: how many failures the cluster survives now is not known: ";
         try (NodeCaller caller = server.caller()) {
@@ -194,6 +190,40 @@ final class AdminCommand {
             }
             weft.admin().remove(node).join();
         }
+    }
+
+    @Command(description = "Changes f, under load: how many nodes may fail at once. Returns when the new f holds.")
+    void faults(
+            @Mixin ServerOptions server,
+            @Parameters(
+                            paramLabel = "F",
+                            description = "From 0 to 4. It takes 2F+1 brokers and as many nodes with the role root.")
+                    int faults,
+            @Option(names = "--no-wait", description = NO_WAIT) boolean noWait)
+            throws InterruptedException {
+        try (Weft weft = server.connect()) {
+            weft.admin().changeFaults(faults).join();
+            if (!noWait) {
+                await(weft.admin(), report -> leftToChange(report, faults));
+                System.err.println("f is " + faults + ". A node's seeds should name the root's voters: "
+                        + voters(weft.admin().status().join()));
+                warnOfSurvival(server);
+            }
+        }
+    }
+
+    private static String leftToChange(Status.Report report, int faults) {
+        if (report.wantedFaults() != faults) {
+            throw new IllegalStateException("someone else has asked for f = " + report.wantedFaults() + " since");
+        }
+        return report.faultsChange() == null ? "" : report.faultsChange().waitingFor();
+    }
+
+    private static String voters(Status.Report report) {
+        return report.nodes().stream()
+                .filter(Status.Node::voter)
+                .map(Status.Node::address)
+                .collect(Collectors.joining(","));
     }
 
     @Command(description = "Splits and merges shards, under load, until there are this many.")

@@ -140,8 +140,9 @@ final class ClusterCommand {
             int oldPort = Addresses.parse(first.address()).getPort();
             UsageException.require(
                     (faults == null || faults == oldFaults) && (port == null || port == oldPort),
-                    "the cluster in " + folder.path + " has --faults " + oldFaults + " and --port " + oldPort
-                            + ", which cannot change. Leave them out, or use another --dir");
+                    "the cluster in " + folder.path + " was created with --faults " + oldFaults + " and --port "
+                            + oldPort
+                            + ", which this command cannot change. Leave them out, or use another --dir. `weft admin faults` changes f");
             UsageException.require(
                     !secure || first.configuration().isSecure(),
                     "the cluster in " + folder.path + " was created without --secure. Use another --dir");

@@ -147,6 +147,9 @@ final class StatusCommand implements Callable<Integer> {
             boolean behind) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
+        Optional.ofNullable(report.faultsChange())
+                .ifPresent(change -> System.out.println(
+                        "The change to f = " + change.wanted() + " waits for " + change.waitingFor()));
         if (!warning.isEmpty()) {
             System.out.println(warning);
         }

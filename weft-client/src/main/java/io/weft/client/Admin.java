@@ -8,6 +8,7 @@ import io.weft.protocol.admin.AccessMessages.ListLeftKeys;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.AcceptRepeats;
+import io.weft.protocol.admin.AdminMessages.ChangeFaults;
 import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -194,6 +195,14 @@ public final class Admin {
     /** Starts splitting and merging shards until there are this many. Publishers carry on meanwhile. */
     public CompletableFuture<Done> reshard(int shards) {
         return change(new Reshard(shards));
+    }
+
+    /**
+     * Starts changing f, the number of nodes that may fail at once. It is refused if the nodes are too few, or lack room for the
+     * copies. The new f holds once the status has no {@code faultsChange}.
+     */
+    public CompletableFuture<Done> changeFaults(int faults) {
+        return change(new ChangeFaults(faults));
     }
 
     /** Starts moving a shard to a node. It stays there until that node fails or drains, or the cluster is resharded. */

@@ -26,6 +26,7 @@ import io.weft.core.view.SegmentHold;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.AdminMessages.ChangeFaults;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.segment.Locate;
@@ -75,6 +76,7 @@ public final class Catalog implements RootPart {
     private final Pins pins;
     private final Copies copies;
     private final CopyCensus census;
+    private final SurplusCopies surplus;
     private final Losses losses;
     private final FreeSpace freeSpace;
     private final ExcessWatch excess;
@@ -95,6 +97,7 @@ public final class Catalog implements RootPart {
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.census = new CopyCensus(root, unclosed, copies);
+        this.surplus = new SurplusCopies(root, closed, copies);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.excess = new ExcessWatch(root, closed, retention, freeSpace);
         this.losses = new Losses(root, closed, unclosed, copies, uncounted);
@@ -206,6 +209,7 @@ public final class Catalog implements RootPart {
         requests.query(AskFates.class, this::fates);
         freeSpace.register(requests);
         copies.register(requests);
+        surplus.register(requests);
         uncounted.register(requests);
         retention.register(requests);
     }
@@ -213,6 +217,9 @@ public final class Catalog implements RootPart {
     /** Other kinds of segment are few, and a trim needs them. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
+        if (command instanceof ChangeFaults change) {
+            return new RoomForCopies(root, closed, retention, freeSpace).refusalOf(change.faults());
+        }
         return command instanceof RegisterSegment register
                         && register.kind() == Kind.BATCHES
                         && !memory.count(closed.memoryBytes())
@@ -317,6 +324,21 @@ public final class Catalog implements RootPart {
     }
 
     @Override
+    public void onFaultsChanged() {
+        root.view().unclosedSegments().keySet().forEach(unclosed::startClosing);
+    }
+
+    @Override
+    public long segmentsShortOfFaults() {
+        return census.shortOfFaults();
+    }
+
+    @Override
+    public long segmentsWithSurplus() {
+        return surplus.segments();
+    }
+
+    @Override
     public String waitingFor() {
         if (closed.orphans() > 0) {
             return loss()
@@ -341,7 +363,7 @@ public final class Catalog implements RootPart {
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
         refusesCopies = repairs::refusesCopies;
         excess.beginTerm(repairs::isSettled);
-        repairs.start(this::lossMessage);
+        repairs.start(this::lossMessage, surplus.work(leadership));
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
         new Rebalancer(leadership, root, closed, copies, freeSpace, excess, moves).start(repairs::isSettled);
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,6 +203,15 @@ final class ClosedSegments {
         return pages.values().stream()
                 .flatMapToLong(
                         page -> Arrays.stream(page.lengths, 0, page.size()).asLongStream())
+                .sum();
+    }
+
+    /** The same for batches alone. */
+    long distinctBatchBytes() {
+        return pages.values().stream()
+                .flatMapToLong(page -> IntStream.range(0, page.size())
+                        .filter(cell -> page.kinds[cell] == Kind.BATCHES.ordinal())
+                        .mapToLong(cell -> page.lengths[cell]))
                 .sum();
     }
 

@@ -59,6 +59,7 @@ final class Copies {
     private Map<Integer, ?> placedFacts = Map.of();
     private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1, false);
     private ObjLongConsumer<Member> onReplaced = (member, segment) -> {};
+    private int placedFaults;
     private long takenBack;
 
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
@@ -102,7 +103,8 @@ final class Copies {
         ClusterView view = root.view();
         if (placed != view.members() || placedFacts != view.facts()) {
             boolean twoRacks = RackRule.twoCount(view, root.faults() + 1);
-            if (placed != view.members() || twoRacks != placement.needsTwoRacks()) {
+            if (placed != view.members() || twoRacks != placement.needsTwoRacks() || placedFaults != root.faults()) {
+                placedFaults = root.faults();
                 placement = new ReplicaPlacement(view.members().values(), root.faults() + 1, twoRacks);
             }
             placed = view.members();
@@ -111,9 +113,28 @@ final class Copies {
         return placement;
     }
 
+    /** What the promise needs, which is less than {@link #placement} while f is being raised. */
+    ReplicaPlacement promisedPlacement() {
+        int promised = root.promisedFaults() + 1;
+        return promised > root.faults()
+                ? placement()
+                : new ReplicaPlacement(
+                        root.view().members().values(), promised, RackRule.twoCount(root.view(), promised));
+    }
+
+    /** From a command: the holder need not keep its copy. */
+    void release(long segment, Member holder) {
+        strike(segment, holder.id());
+        onReplaced.accept(holder, segment);
+    }
+
     /** The holders whose copies count. */
     List<Member> counting(IntList nodes) {
         return nodes.intStream().filter(this::counts).mapToObj(this::member).toList();
+    }
+
+    List<Member> membersOf(IntList nodes) {
+        return nodes.intStream().mapToObj(this::member).toList();
     }
 
     /** Without those that have been removed. */

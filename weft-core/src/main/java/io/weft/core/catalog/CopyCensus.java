@@ -6,7 +6,6 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.Member;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Counts, for the status, the segments whose copies fall short. */
@@ -31,18 +30,28 @@ final class CopyCensus {
     }
 
     long underReplicated() {
-        return count(segment -> !copies.placement().hasCopies(segment.counting));
+        ReplicaPlacement placement = copies.promisedPlacement();
+        return count(segment -> !placement.hasCopies(segment.counting));
+    }
+
+    /** An empty segment counts too, since a record in it may be on its way to the root. */
+    long shortOfFaults() {
+        ReplicaPlacement placement = copies.placement();
+        return root.view().unclosedSegments().values().stream()
+                        .filter(segment -> !placement.hasCopies(listing(segment).counting))
+                        .count()
+                + copies.segmentsWhere(nodes -> !placement.hasCopies(copies.counting(nodes)));
     }
 
     long inTooFewRacks() {
-        return RackRule.isWanted(root.view().members().values(), root.faults() + 1)
+        return RackRule.isWanted(root.view().members().values(), root.promisedFaults() + 1)
                 ? count(segment -> ReplicaPlacement.racks(segment.counting) < 2)
                 : 0;
     }
 
     /** Those that lack a copy which one broker could send and another take. One that is still checking its disk could do either. */
     long repairable(boolean countsDown, Predicate<Member> refusesCopies) {
-        ReplicaPlacement placement = copies.placement();
+        ReplicaPlacement placement = copies.promisedPlacement();
         return count(segment -> !placement.isEnough(countsDown ? segment.withDown() : segment.counting)
                 && segment.listed.stream().anyMatch(holder -> copies.serves(holder.id()))
                 && placement.next(segment.counting, 0, refusesCopies.negate()) != null);
@@ -55,8 +64,8 @@ final class CopyCensus {
                 .filter(fallsShort)
                 .count();
         return open
-                + copies.segmentsWhere(nodes -> fallsShort.test(
-                        new Listing(nodes.intStream().mapToObj(this::member).toList(), copies.counting(nodes))));
+                + copies.segmentsWhere(
+                        nodes -> fallsShort.test(new Listing(copies.membersOf(nodes), copies.counting(nodes))));
     }
 
     private Listing listing(SegmentInfo segment) {
@@ -65,9 +74,5 @@ final class CopyCensus {
                 copies.membersOf(segment.replicas().stream()
                         .filter(replica -> root.view().isUp(replica.node(), replica.incarnation()))
                         .toList()));
-    }
-
-    private Member member(int node) {
-        return Objects.requireNonNull(root.view().members().get(node));
     }
 }

@@ -87,6 +87,15 @@ final class FreeSpace {
         return broker.takes(Role.BROKER) && copies.counts(broker.id());
     }
 
+    boolean hasReported(int node) {
+        return reports.containsKey(node);
+    }
+
+    /** On the disks that work. */
+    long reportedBytes(int node) {
+        return Objects.requireNonNull(reports.get(node)).spareBytes();
+    }
+
     long spareBytes(int node) {
         return lastReport(node).spareBytes();
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
@@ -34,13 +35,13 @@ final class FullestPolicy {
 
     private static final int LOAD_TICKS = 4 * LAG_TICKS;
 
-    private final int copies;
+    private final IntSupplier copiesNow;
     private Map<Integer, Double> aheadBytes = Map.of();
     private double bytesPerS;
     private long pressed;
 
-    FullestPolicy(int copies) {
-        this.copies = copies;
+    FullestPolicy(IntSupplier copiesNow) {
+        this.copiesNow = copiesNow;
     }
 
     /** It takes the bytes of the copies that have closed on each broker since the last tick. */
@@ -58,6 +59,7 @@ final class FullestPolicy {
     }
 
     SortedSet<Integer> choose(List<Room> rooms, Set<Integer> before) {
+        int copies = copiesNow.getAsInt();
         double brokersNeeded =
                 isHeavy() ? rooms.size() : Math.max(copies, bytesPerS / BackgroundBudget.LIGHT_BYTES_PER_S);
         ToDoubleFunction<Room> excess = room ->

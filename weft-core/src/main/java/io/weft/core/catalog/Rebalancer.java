@@ -105,7 +105,7 @@ final class Rebalancer {
         this.closed = closed;
         this.copies = copies;
         this.freeSpace = freeSpace;
-        this.policy = new FullestPolicy(root.faults() + 1);
+        this.policy = new FullestPolicy(() -> root.faults() + 1);
         this.excess = excess;
         this.orders = orders;
     }

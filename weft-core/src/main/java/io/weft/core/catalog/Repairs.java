@@ -76,7 +76,7 @@ final class Repairs {
 
     /** All that decides whether a group lacks a copy. */
     private record Standing(
-            Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying, boolean twoRacks) {}
+            Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying, boolean twoRacks, int faults) {}
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
@@ -102,7 +102,7 @@ final class Repairs {
         this.orders = new CopyOrders(leadership.loop(), settings, this::storeOf);
     }
 
-    void start(Supplier<String> lossMessage) {
+    void start(Supplier<String> lossMessage, Runnable afterPlan) {
         leadership.every(PLAN_NS, () -> {
             followMembers();
             closeMisplaced();
@@ -112,6 +112,7 @@ final class Repairs {
             lossReported = closed.orphans() > 0;
             plan();
             askUncounted();
+            afterPlan.run();
         });
         copies.observe((holder, segment) -> {
             if (copies.serves(holder.id())) {
@@ -172,7 +173,8 @@ final class Repairs {
                 members,
                 idsWhere(this::isPresent),
                 idsWhere(this::isStaying),
-                copies.placement().needsTwoRacks());
+                copies.placement().needsTwoRacks(),
+                root.faults());
         if (!now.equals(standing) || takenBack != copies.takenBack()) {
             standing = now.equals(standing) ? standing : now;
             takenBack = copies.takenBack();

@@ -62,7 +62,7 @@ final class UnclosedSegments {
             return first;
         }
         if (request.replicas().stream().map(Replica::node).distinct().count() != root.faults() + 1) {
-            throw new Refusal(Failure.Code.INVALID, "a segment needs f+1 replicas: set `faults` alike on all nodes");
+            throw new Refusal(Failure.Code.INVALID, "a segment needs " + (root.faults() + 1) + " replicas now");
         }
         if (!isUp(request.writer()) || !request.replicas().stream().allMatch(this::isUp)) {
             throw new Refusal(Failure.Code.FENCED, "the writer or a replica has been declared dead");

@@ -1,7 +1,9 @@
 package io.weft.core.cluster;
 
+import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.wire.Tag;
 import java.util.HashMap;
@@ -24,7 +26,13 @@ public record SettingsInForce(List<SettingText> values) {
     /** A node's own settings, with the cluster's in their place wherever it has a value. */
     public static Settings over(Settings own, ClusterView view) {
         SettingsInForce fact = view.fact(SettingsInForce.class);
-        return fact == null ? own : fact.over(own);
+        Settings shared = fact == null ? own : fact.over(own);
+        Faults faults = view.fact(Faults.class);
+        return faults == null
+                ? shared
+                : new SettingsInForce(
+                                List.of(new SettingText(NodeSettings.FAULTS.key(), String.valueOf(faults.wanted()))))
+                        .over(shared);
     }
 
     public Settings over(Settings own) {
@@ -46,6 +54,7 @@ public record SettingsInForce(List<SettingText> values) {
         private final Settings own;
         private final Consumer<Settings> listener;
         private @Nullable SettingsInForce fact;
+        private @Nullable Faults faults;
         private Settings latest = NONE;
         private boolean started;
 
@@ -58,7 +67,9 @@ public record SettingsInForce(List<SettingText> values) {
         public void onView(ClusterView view) {
             SettingsInForce before = fact;
             fact = view.fact(SettingsInForce.class);
-            if (started && Objects.equals(fact, before)) {
+            Faults faultsBefore = faults;
+            faults = view.fact(Faults.class);
+            if (started && Objects.equals(fact, before) && Objects.equals(faults, faultsBefore)) {
                 return;
             }
             Settings now = over(own, view);

@@ -55,6 +55,9 @@ public interface Consensus {
     /** On the leader: takes back {@link #replaceVoter}, unless the seat is changing hands already. Asking again does no harm. */
     void keepVoter(int node);
 
+    /** On the leader, which must ask again as things change: works towards a plan, or none. */
+    SeatProgress resize(@Nullable SeatPlan plan);
+
     /** On the leader: hands the lead to another voter. */
     default void handOver(Consumer<Boolean> onDone) {
         handOver(node -> true, onDone);
@@ -82,6 +85,20 @@ public interface Consensus {
 
     /** The last entry of a log. A later term, and then a higher index, makes a better one. */
     record LogEnd(int term, long index) {}
+
+    /**
+     * How many seats there are to be, which is odd.
+     *
+     * @param newcomers the spares for the next two seats, if there are too few
+     * @param leaving the voters that should go first, after those that are away, if there are too many
+     * @param mayBeAway whether the plan is fulfilled before every voter has stored its outcome
+     */
+    record SeatPlan(int seats, List<Voter> newcomers, List<Integer> leaving, boolean mayBeAway) {}
+
+    /** @param caughtUp the newcomers that are ready for their seats */
+    record SeatProgress(boolean fulfilled, List<Integer> caughtUp) {
+        public static final SeatProgress NONE = new SeatProgress(false, List.of());
+    }
 
     /** A node that votes. */
     record Voter(int node, String address) {}

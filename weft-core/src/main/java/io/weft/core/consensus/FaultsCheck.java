@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A new cluster takes its f, for good, from its first leader's file. So a first voter whose {@code faults} is less than the seats allow
+ * A new cluster takes its f from its first leader's file. So a first voter whose {@code faults} is less than the seats allow
  * takes no seat until the others have shown the same. The first leader's f is then the highest in any first voter's file.
  */
 final class FaultsCheck {

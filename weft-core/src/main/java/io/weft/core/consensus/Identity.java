@@ -30,6 +30,15 @@ record Identity(int node, long serial, String address, int seat) implements Raft
         return new Identity(node, 0, address, node);
     }
 
+    /** A vacant seat that has just been added, or is about to go. See {@link Resizing}. */
+    Identity asMargin() {
+        return new Identity(node, 0, address, 0);
+    }
+
+    boolean isMargin() {
+        return isVacant() && seat == 0;
+    }
+
     boolean isVacant() {
         return serial == 0;
     }

@@ -29,9 +29,31 @@ record Members(List<Identity> seats, List<Identity> learners) {
         return voters().size() < seats.size();
     }
 
-    /** How many voters may lose their logs. An overlap adds nothing. */
+    /** How many voters may lose their logs. An overlap adds nothing, and neither does the pair of seats with the margin. */
     int faults() {
-        return (voters().size() - 1) / 2;
+        return (voters().size() - 1) / 2 - (margin() == null ? 0 : 1);
+    }
+
+    @Nullable
+    Identity margin() {
+        return seats.stream().filter(Identity::isMargin).findAny().orElse(null);
+    }
+
+    /** Adds two seats. The second learner waits for the margin. */
+    Members withPair(Identity first, Identity second) {
+        return new Members(
+                Stream.concat(seats.stream(), Stream.of(first, second.asMargin()))
+                        .toList(),
+                withoutLearner(first.node()).learners);
+    }
+
+    /** Removes the margin and one more seat. */
+    Members withoutPair(Identity other) {
+        return new Members(
+                seats.stream()
+                        .filter(seat -> !seat.isMargin() && !seat.equals(other))
+                        .toList(),
+                learners);
     }
 
     /**

@@ -344,6 +344,12 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public SeatProgress resize(@Nullable SeatPlan plan) {
+        Leader leader = leading();
+        return leader == null ? SeatProgress.NONE : leader.seats().resizing().follow(plan);
+    }
+
+    @Override
     public void keepVoter(int node) {
         Leader leader = leading();
         if (leader != null) {
@@ -445,7 +451,7 @@ public final class RaftConsensus implements Consensus {
             knownLeader = node;
             knownMembers = members;
             if (members != null) {
-                // A spare counts as a voter only once its overlap is over, so their number never changes.
+                // A spare counts as a voter only once its overlap is over, so their number stays odd.
                 Members counted = members.overlaps() ? members.withoutOverlap(members.leaving()) : members;
                 voters = counted.seats().stream()
                         .map(seat -> new Voter(seat.node(), context.links().address(seat)))

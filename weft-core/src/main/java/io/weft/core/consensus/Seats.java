@@ -28,6 +28,7 @@ final class Seats {
 
     private final RaftInstance instance;
     private final Leader leader;
+    private final Resizing resizing;
 
     /** By node: those admitted but not yet learners. There are at most two for each seat. */
     private final SortedMap<Integer, Identity> admitted = new TreeMap<>();
@@ -44,6 +45,11 @@ final class Seats {
     Seats(RaftInstance instance, Leader leader) {
         this.instance = instance;
         this.leader = leader;
+        this.resizing = new Resizing(instance, leader, this::hasCaughtUp);
+    }
+
+    Resizing resizing() {
+        return resizing;
     }
 
     /** Those who get beats. A beat also wakes a spare. */
@@ -52,6 +58,11 @@ final class Seats {
         audience.removeIf(Identity::isVacant);
         audience.addAll(admitted.values());
         audience.addAll(invited.values());
+        for (Consensus.Voter spare : resizing.newcomers()) {
+            if (audience.stream().noneMatch(member -> member.node() == spare.node())) {
+                audience.add(new Identity(spare.node(), 0, spare.address(), spare.node()));
+            }
+        }
         return audience;
     }
 
@@ -79,14 +90,15 @@ final class Seats {
     @Nullable
     Identity admit(JoinVoters join) {
         Identity known = instance.members().seatOf(join.node());
-        int seat = known != null
+        boolean isNewcomer = resizing.awaits(join.node());
+        int seat = known != null || isNewcomer
                 ? join.node()
                 : audience().stream()
                         .filter(member -> member.node() == join.node())
                         .mapToInt(Identity::seat)
                         .findFirst()
                         .orElse(0);
-        if (instance.members().seatOf(seat) == null) {
+        if (instance.members().seatOf(seat) == null && !isNewcomer) {
             return null;
         }
         invited.values().removeIf(spare -> spare.node() == join.node());
@@ -115,6 +127,11 @@ final class Seats {
                 instance.changeMembers(members.withSeat(seat, seat.vacated()));
                 return;
             }
+        }
+        Members resized = resizing.step(members);
+        if (resized != null) {
+            instance.changeMembers(resized);
+            return;
         }
         if (!admitted.isEmpty()) {
             instance.changeMembers(
@@ -162,16 +179,21 @@ final class Seats {
                 .count();
     }
 
+    private boolean hasCaughtUp(Identity learner) {
+        long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);
+        return leader.isLive(learner) && instance.matchIndex(learner) >= needed;
+    }
+
     private @Nullable Members stepFor(Identity learner, Members members) {
         Identity seat = members.seatFor(learner);
-        if (seat == null
-                || leader.silentTicks(learner) > ABANDONED_TICKS
-                || isPassedOver(learner, members)
-                || isUnwanted(learner, seat)) {
+        boolean isAbandoned = leader.silentTicks(learner) > ABANDONED_TICKS;
+        if (seat == null && resizing.awaits(learner.node()) && !isAbandoned) {
+            return null;
+        }
+        if (seat == null || isAbandoned || isPassedOver(learner, members) || isUnwanted(learner, seat)) {
             return members.withoutLearner(learner.node());
         }
-        long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);
-        if (!leader.isLive(learner) || instance.matchIndex(learner) < needed) {
+        if (!hasCaughtUp(learner)) {
             return null;
         }
         if (seat.isVacant()) {
@@ -179,7 +201,7 @@ final class Seats {
         }
         long others = liveBeside(seat, members);
         if (seat.node() != learner.node() && leader.isLive(seat)) {
-            return others < members.faults() ? null : members.withOverlap(seat, learner);
+            return others < members.faults() || members.margin() != null ? null : members.withOverlap(seat, learner);
         }
         if (seat.equals(instance.self())) {
             leader.handOver(node -> true);

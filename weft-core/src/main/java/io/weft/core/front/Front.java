@@ -12,8 +12,10 @@ import io.weft.core.membership.NodeAgent;
 import io.weft.core.membership.StatusService;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.CutOffListeners;
+import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.AdminMessages.ChangeFaults;
 import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -85,6 +87,7 @@ public final class Front implements FrontRoutes {
         onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, this::listUnfit));
         onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
         onChange(Drain.class, this::drain);
+        forwardAdmin(ChangeFaults.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);
         forwardAdmin(MoveShard.class, request -> request);
     }
@@ -125,6 +128,10 @@ public final class Front implements FrontRoutes {
         changes.add(type, handler);
     }
 
+    private Faults faults(Cluster joined) {
+        return Faults.in(joined.view(), host.settings().get(NodeSettings.FAULTS));
+    }
+
     private static void askPin(Cluster cluster, AskPin request, Reply<AskPin.Pin> reply) {
         cluster.askRoot(request, reply::send, reply::fail);
     }
@@ -137,7 +144,7 @@ public final class Front implements FrontRoutes {
         List<Member> fit = joined.view().members().values().stream()
                 .filter(member -> !unfit.includes(member.id()))
                 .toList();
-        int faults = host.settings().get(NodeSettings.FAULTS);
+        int faults = faults(joined).wanted();
         BrokerRoom.findShortageAfter(
                 faults,
                 loop(),
@@ -157,7 +164,7 @@ public final class Front implements FrontRoutes {
         List<Member> left = joined.view().members().values().stream()
                 .filter(other -> other.id() != member.id())
                 .toList();
-        int copies = host.settings().get(NodeSettings.FAULTS) + 1;
+        int copies = faults(joined).copies();
         BrokerRoom.findShortage(loop(), left, copies, RackRule.isInsisted(joined.view(), copies), barred -> {
             change.submit(barred.isEmpty() ? drain : new DrainBeside(member.id(), List.copyOf(barred.keySet())));
         });

@@ -26,8 +26,13 @@ public final class NodeSettings {
             "",
             "Addresses of the cluster's first root voters, which are nodes 1, 2, 3...",
             NodeSettings::split);
-    public static final Setting<Integer> FAULTS =
-            Setting.number("faults", 2, 0, 4, "f: how many nodes may fail at once. The same on every node");
+    public static final int MOST_FAULTS = 4;
+    public static final Setting<Integer> FAULTS = Setting.number(
+            "faults",
+            2,
+            0,
+            MOST_FAULTS,
+            "f: how many nodes of a new cluster may fail at once. The same on every node. Later, use `weft admin faults`");
     public static final Setting<String> MACHINE =
             Setting.text("machine", "", "The machine's name, if not the advertised host. Copies avoid sharing one");
     public static final Setting<String> RACK = Setting.text("rack", "", "The rack's name. Copies spread over racks");

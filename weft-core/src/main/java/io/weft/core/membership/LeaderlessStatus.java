@@ -5,6 +5,7 @@ import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.protocol.front.Status;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -78,7 +79,7 @@ final class LeaderlessStatus {
         return new Status.Report(
                 settings.get(NodeSettings.CLUSTER_ID),
                 self,
-                settings.get(NodeSettings.FAULTS),
+                Faults.in(view, settings.get(NodeSettings.FAULTS)).promised(),
                 0,
                 ArchiveBounds.logStart(view),
                 -1,
@@ -97,7 +98,8 @@ final class LeaderlessStatus {
                 -1,
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                null);
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

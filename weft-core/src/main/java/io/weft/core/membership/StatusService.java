@@ -106,8 +106,8 @@ public final class StatusService {
         BrokerRoom.findShortage(
                 cluster.loop(),
                 cluster.view().members().values(),
-                report.faults() + 1,
-                RackRule.isInsisted(cluster.view(), report.faults() + 1),
+                report.wantedFaults() + 1,
+                RackRule.isInsisted(cluster.view(), report.wantedFaults() + 1),
                 barred -> onReport.accept(barred.isEmpty() ? report : report.notReady(describe(barred))));
     }
 

@@ -10,6 +10,7 @@ import io.weft.core.replica.SegmentImport;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootMachine;
 import io.weft.core.timeline.Origin;
+import io.weft.core.view.Faults;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.wire.Wire;
@@ -36,7 +37,8 @@ public final class Restore {
         List<SegmentCopy> own = snapshot.segments().stream()
                 .filter(segment -> Arrays.stream(segment.nodes()).anyMatch(holder -> holder == node))
                 .toList();
-        if (settings.get(NodeSettings.FAULTS) != snapshot.faults()) {
+        if (settings.get(NodeSettings.FAULTS) != snapshot.faults()
+                && !Faults.wereChanged(RootMachine.viewIn(snapshot.state()))) {
             throw new IOException("the backup is of a cluster with faults=" + snapshot.faults() + ": set that");
         }
         requireRole(settings, Role.ROOT, voter);
@@ -78,7 +80,8 @@ public final class Restore {
         if (snapshot == null) {
             throw new IOException("that folder has no finished backup");
         }
-        SortedSet<Integer> nodes = new TreeSet<>(RootMachine.membersIn(snapshot.state()));
+        SortedSet<Integer> nodes =
+                new TreeSet<>(RootMachine.viewIn(snapshot.state()).members().keySet());
         nodes.addAll(snapshot.voters());
         snapshot.segments().forEach(segment -> Arrays.stream(segment.nodes()).forEach(nodes::add));
         if (!nodes.contains(node)) {

@@ -14,6 +14,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages.Echo;
@@ -53,7 +54,7 @@ public final class Feed {
     private final Cluster cluster;
     private final ReadContext context;
     private final ChunkCache cache;
-    private final int copies;
+    private final int firstFaults;
 
     /** Those of all the node's loops.  */
     private final List<Feed> feeds;
@@ -64,7 +65,7 @@ public final class Feed {
 
     private Feed(Host host, Cluster cluster, int loops, List<Feed> feeds) {
         this.feeds = feeds;
-        this.copies = copies(host);
+        this.firstFaults = firstFaults(host);
         this.cluster = cluster;
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
@@ -107,7 +108,7 @@ public final class Feed {
         Principal reader = reply.session().connection().principal();
         Failure denial = Filter.ALL.denialFor(reader);
         if (denial == null) {
-            FeedServers servers = new FeedServers(cluster.view(), copies(host));
+            FeedServers servers = servers(cluster.view(), firstFaults(host));
             String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
             if (reader.name().isEmpty() || !reader.mayAll(Principal.Right.READ)) {
                 reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
@@ -218,10 +219,14 @@ public final class Feed {
     }
 
     private FeedServers servers() {
-        return new FeedServers(cluster.view(), copies);
+        return servers(cluster.view(), firstFaults);
     }
 
-    private static int copies(Host host) {
-        return host.settings().get(NodeSettings.FAULTS) + 1;
+    private static FeedServers servers(ClusterView view, int firstFaults) {
+        return new FeedServers(view, Faults.in(view, firstFaults).copies());
+    }
+
+    private static int firstFaults(Host host) {
+        return host.settings().get(NodeSettings.FAULTS);
     }
 }

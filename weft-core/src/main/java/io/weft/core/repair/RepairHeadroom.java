@@ -16,7 +16,7 @@ import io.weft.protocol.time.Times;
  */
 public final class RepairHeadroom {
     /** Repair leaves room for this fraction of what the broker holds. */
-    static final int SHARE = 16;
+    public static final int SHARE = 16;
 
     private final Cluster cluster;
     private final SegmentStore store;

@@ -137,7 +137,7 @@ final class Trimmer {
         long brokersDown = root.view().members().values().stream()
                 .filter(member -> member.has(Role.BROKER) && !member.up())
                 .count();
-        return brokersDown > root.faults()
+        return brokersDown > root.promisedFaults()
                 || (archive != null && !archive.problem().isEmpty());
     }
 

@@ -14,6 +14,7 @@ import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.TermStart;
 import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.FailedDisks;
+import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.core.view.Upgrade;
@@ -298,7 +299,7 @@ final class Members implements RootPart {
         if (!hasOurMark(join)) {
             throw new Refusal(Upgrade.OUTDATED.code(), Upgrade.OUTDATED.message());
         }
-        if (join.faults() != machine.faults()) {
+        if (join.faults() != machine.faults() && !Faults.wereChanged(machine.view())) {
             throw new Refusal(
                     Failure.Code.INVALID,
                     "faults is " + join.faults() + " here and " + machine.faults() + " in the cluster: set faults="

@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +69,7 @@ public final class Root implements Requests, LocalRoot {
     private final Stalls stalls;
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
-    private Supplier<List<Integer>> awaitingSpares = List::of;
+    private @Nullable VoterReplacer voterReplacer;
     private @Nullable FailureDetector failureDetector;
     private @Nullable TermAnnouncer announcer;
     private @Nullable AdminQueue adminQueue;
@@ -94,6 +93,7 @@ public final class Root implements Requests, LocalRoot {
         add(histories);
         add(ledger);
         add(new Rollbacks(machine, histories));
+        new FaultsChanges(machine).register(this);
     }
 
     @Override
@@ -275,7 +275,7 @@ public final class Root implements Requests, LocalRoot {
             return new Members.Forget(remove.node());
         });
         StatusReporter reporter =
-                new StatusReporter(loop, node, machine, members, shards, consensus, stalls, () -> awaitingSpares.get());
+                new StatusReporter(loop, node, machine, members, shards, consensus, stalls, () -> voterReplacer);
         onLeader(
                 AskReport.class,
                 (LeaderTerm leading, AskReport ask, Reply<Status.Report> reply) ->
@@ -385,7 +385,7 @@ public final class Root implements Requests, LocalRoot {
         VoterReplacer keeper = new VoterReplacer(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
         keeper.start();
-        awaitingSpares = keeper::awaitingSpares;
+        voterReplacer = keeper;
         SettingsInForce.Follower changes = new SettingsInForce.Follower(host.settings(), inForce -> {
             detector.setTimeout(inForce.get(ClusterSettings.FAILURE_TIMEOUT));
             keeper.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));

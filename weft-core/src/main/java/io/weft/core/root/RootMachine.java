@@ -8,7 +8,6 @@ import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -295,13 +294,15 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
                 .orElse(PARTS_BY_FORMAT.size() + 1);
     }
 
-    /** The ids of the members in a saved state. */
-    public static List<Integer> membersIn(byte[] state) {
+    /** The view in a saved state. */
+    public static ClusterView viewIn(byte[] state) {
         ByteBuf in = Unpooled.wrappedBuffer(state);
-        readVersion(in);
-        return Wire.read(in, Saved.class).view.members().stream()
-                .map(Member::id)
-                .toList();
+        int version = readVersion(in);
+        return readView(version, Wire.read(in, Saved.class), in);
+    }
+
+    private static ClusterView readView(int version, Saved saved, ByteBuf rest) {
+        return saved.view.toView(version == 1 ? List.of() : Wire.read(rest, SavedFacts.class).facts);
     }
 
     private static int readVersion(ByteBuf in) {
@@ -317,7 +318,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     public void load(ByteBuf in) {
         int version = readVersion(in);
         Saved saved = Wire.read(in, Saved.class);
-        view = saved.view.toView(version == 1 ? List.of() : Wire.read(in, SavedFacts.class).facts);
+        view = readView(version, saved, in);
         nextEpoch = saved.nextEpoch;
         end = saved.end;
         wallMs = saved.wallMs;

@@ -118,6 +118,19 @@ public interface RootPart {
         return 0;
     }
 
+    /** Runs after {@link RootState#faults} has changed. */
+    default void onFaultsChanged() {}
+
+    /** How many segments have too few copies that count for {@link RootState#faults}, or may still come to. */
+    default long segmentsShortOfFaults() {
+        return 0;
+    }
+
+    /** On the leader: how many segments have a copy too many that can be dropped. */
+    default long segmentsWithSurplus() {
+        return 0;
+    }
+
     /** On the leader, for the status: the nodes whose indexers are behind the log. */
     default List<Integer> lateIndexers() {
         return List.of();

@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.core.view.ViewChange;
 
 /** The replicated state that all of the root's parts share. Give it to a part's constructor. */
@@ -23,8 +24,12 @@ public interface RootState {
     /** The leader's time of day in the latest entry. It never goes back. */
     long wallMs();
 
-    /** The cluster's f. */
+    /** The f by which copies are made. While it is being raised, the cluster promises less. */
     int faults();
+
+    default int promisedFaults() {
+        return Faults.in(view(), faults()).promised();
+    }
 
     /**
      * The highest view version that every shard is known to have acted on: each has had a slice granted that names this

@@ -15,10 +15,12 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's reports on the cluster. One that lists every member costs the root's loop and its link in proportion to the
@@ -38,7 +40,7 @@ final class StatusReporter {
     private final Stalls stalls;
     private final ShardProbe probe;
     private final SlowStages slowStages = new SlowStages(this::isVoter);
-    private final Supplier<List<Integer>> awaitingSpares;
+    private final Supplier<@Nullable VoterReplacer> voterReplacer;
     private long nextTurnNs;
 
     StatusReporter(
@@ -49,8 +51,8 @@ final class StatusReporter {
             Shards shards,
             Consensus consensus,
             Stalls stalls,
-            Supplier<List<Integer>> awaitingSpares) {
-        this.awaitingSpares = awaitingSpares;
+            Supplier<@Nullable VoterReplacer> voterReplacer) {
+        this.voterReplacer = voterReplacer;
         this.stalls = stalls;
         this.loop = loop;
         this.node = node;
@@ -118,10 +120,11 @@ final class StatusReporter {
         String obstacle = waitingFor();
         String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
         int copies = machine.faults() + 1;
+        VoterReplacer seats = Objects.requireNonNull(voterReplacer.get());
         return new Status.Report(
                 members.clusterId(),
                 node,
-                machine.faults(),
+                machine.promisedFaults(),
                 node,
                 ArchiveBounds.logStart(view),
                 machine.end(),
@@ -155,13 +158,14 @@ final class StatusReporter {
                         .mapToLong(Member::incarnation)
                         .max()
                         .orElse(-1),
-                StartWaits.of(machine, awaitingSpares.get()),
+                StartWaits.of(machine, seats.awaitingSpares()),
                 RackRule.isInsisted(view, copies),
                 Stream.concat(
                                 CutOffListeners.warnings(view),
                                 machine.parts().stream().flatMap(part -> part.warnings(loop.wallMs()).stream()))
                         .limit(MOST_WARNINGS)
-                        .toList());
+                        .toList(),
+                seats.faultsChange());
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

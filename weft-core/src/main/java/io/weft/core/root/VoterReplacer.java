@@ -6,6 +6,7 @@ import io.weft.core.consensus.Consensus.Voter;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.Member;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's work on voters: a spare takes the place of one that has stayed dead or stored nothing, that the operator has drained, or that shares
@@ -21,31 +23,22 @@ import java.util.Optional;
  */
 final class VoterReplacer {
     /** A spare that has no seat this long after it was called may have no disk to store the log on. */
-    private static final long ATTEMPT_NS = 15_000_000_000L;
+    static final long ATTEMPT_NS = 15_000_000_000L;
 
     private static final long PASSED_OVER_NS = 120_000_000_000L;
-
-    /** With how many other voters a node shares its machine, and its rack. Machines count first. */
-    private record Crowding(int machine, int rack) implements Comparable<Crowding> {
-        @Override
-        public int compareTo(Crowding other) {
-            return machine != other.machine
-                    ? Integer.compare(machine, other.machine)
-                    : Integer.compare(rack, other.rack);
-        }
-    }
 
     /** A voter, the best spare for it, and how crowded each is among the other voters. */
     private record Move(int node, Member spare, Crowding before, Crowding after) {
         boolean sharesNoMore() {
-            return after.machine <= before.machine;
+            return after.machine() <= before.machine();
         }
     }
 
     private final Leadership leadership;
-    private final RootState state;
+    private final RootMachine state;
     private final Members members;
     private final Consensus consensus;
+    private final FaultsChanger changer;
     private final Absences absences = new Absences();
     private final Map<Integer, Long> passedOverSinceNs = new HashMap<>();
     private List<Integer> stalled = List.of();
@@ -53,7 +46,8 @@ final class VoterReplacer {
     private long calledSinceNs;
     private long replaceAfterNs;
 
-    VoterReplacer(Leadership leadership, RootState state, Members members, Consensus consensus, long replaceAfterNs) {
+    VoterReplacer(Leadership leadership, RootMachine state, Members members, Consensus consensus, long replaceAfterNs) {
+        this.changer = new FaultsChanger(leadership, state, members, consensus);
         this.leadership = leadership;
         this.state = state;
         this.members = members;
@@ -63,6 +57,10 @@ final class VoterReplacer {
 
     void start() {
         leadership.every(Times.SLOW_TICK_NS, this::tick);
+    }
+
+    Status.@Nullable FaultsChange faultsChange() {
+        return changer.status();
     }
 
     void setReplaceAfter(long delayNs) {
@@ -93,6 +91,7 @@ final class VoterReplacer {
         voters.stream()
                 .filter(node -> next.isEmpty() || next.get().node != node)
                 .forEach(consensus::keepVoter);
+        changer.tick(next.isPresent() || isStopped);
         next.ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
     }
 
@@ -128,22 +127,12 @@ final class VoterReplacer {
                 .toList();
         Member old = all.get(node);
         // A first voter that has never joined may be anywhere.
-        Crowding before = old == null ? new Crowding(staying.size(), staying.size()) : crowding(old, staying);
+        Crowding before = old == null ? new Crowding(staying.size(), staying.size()) : Crowding.of(old, staying);
         return all.values().stream()
                 .filter(member -> member.takes(Role.ROOT) && !voters.contains(member.id()))
-                .map(spare -> new Move(node, spare, before, crowding(spare, staying)))
+                .map(spare -> new Move(node, spare, before, Crowding.of(spare, staying)))
                 .min(Comparator.comparing((Move move) -> passedOverSinceNs.containsKey(move.spare.id()))
                         .thenComparing(Move::after));
-    }
-
-    private static Crowding crowding(Member member, List<Member> others) {
-        return new Crowding(
-                (int) others.stream()
-                        .filter(other -> other.machine().equals(member.machine()))
-                        .count(),
-                (int) others.stream()
-                        .filter(other -> other.rack().equals(member.rack()))
-                        .count());
     }
 
     private void make(Move move, int voters, long nowNs) {

@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import io.weft.core.host.NodeSettings;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -39,6 +40,7 @@ final class ShardMemory {
     private final MemoryShare groups;
     private final MemoryShare transactions;
     private @Nullable Map<?, ?> members;
+    private Map<Integer, ?> facts = Map.of();
     private double part;
     private long countedPublisherBytes;
     private long countedHistoryBytes;
@@ -174,12 +176,14 @@ final class ShardMemory {
 
     long quota(MemoryShare share) {
         ClusterView view = context.cluster().view();
-        if (view.members() != members) {
+        if (view.members() != members || view.facts() != facts) {
+            facts = view.facts();
             members = view.members();
             long sequencers = view.members().values().stream()
                     .filter(member -> member.staysAs(NodeSettings.Role.SEQUENCER))
                     .count();
-            long left = Math.max(1, sequencers - context.host().settings().get(NodeSettings.FAULTS));
+            int firstFaults = context.host().settings().get(NodeSettings.FAULTS);
+            long left = Math.max(1, sequencers - Faults.in(view, firstFaults).wanted());
             double own = (double) buckets.size() / Buckets.COUNT;
             part = own / Math.min(1, Math.max((double) EVEN_PARTS / left, 2 * own));
         }

@@ -10,6 +10,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.core.view.FullestBrokers;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
@@ -57,7 +58,7 @@ final class Peers {
     private final Routes routes;
     private final boolean batches;
     private final int lane;
-    private final int copies;
+    private final int firstFaults;
     private final Map<Replica, Peer> peers = new LinkedHashMap<>();
     private final SilentRack silentRack = new SilentRack(peers.values(), this::canDoWithout);
     private Map<Integer, Member> members = Map.of();
@@ -75,6 +76,7 @@ final class Peers {
     private Map<Integer, Member> ruledMembers = Map.of();
     private Map<Integer, ?> facts = Map.of();
     private Set<Integer> fullest = Set.of();
+    private int copies;
     private boolean insists;
     private boolean pressed;
     private boolean canSpread;
@@ -84,13 +86,14 @@ final class Peers {
     private long brokers;
     private boolean changed = true;
 
-    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, Kind kind, int segmentLane, int copies) {
+    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, Kind kind, int segmentLane, int firstFaults) {
         this.cluster = cluster;
         this.metrics = metrics;
         this.routes = routes;
         this.batches = kind == Kind.BATCHES;
         this.lane = batches ? segmentLane : StoreMessages.SYSTEM_LANE;
-        this.copies = copies;
+        this.firstFaults = firstFaults;
+        this.copies = firstFaults + 1;
         this.placement = new ReplicaPlacement(List.of(), copies, false);
         this.from = cluster.self().id();
         wander();
@@ -107,16 +110,20 @@ final class Peers {
     boolean refresh() {
         ClusterView view = cluster.view();
         boolean twoRacks = placement.needsTwoRacks();
+        int copiesBefore = copies;
         if (ruledMembers != view.members() || facts != view.facts()) {
             ruledMembers = view.members();
             facts = view.facts();
+            copies = Faults.in(view, firstFaults).copies();
             insists = batches && RackRule.isInsisted(view, copies);
             twoRacks = insists || RackRule.twoCount(view, copies);
             Set<Integer> before = fullest;
             fullest = batches ? FullestBrokers.in(view) : Set.of();
             changed |= !fullest.equals(before);
         }
-        if (twoRacks != placement.needsTwoRacks() || (members != view.members() && !awaitsMoreJoins())) {
+        if (copies != copiesBefore
+                || twoRacks != placement.needsTwoRacks()
+                || (members != view.members() && !awaitsMoreJoins())) {
             placedNs = cluster.loop().nowNs();
             Map<Integer, Member> before = members;
             members = cluster.view().members();

@@ -135,8 +135,8 @@ public final class SegmentWriter {
                 .onFrame(FrameType.SYNCED, this::onSynced)
                 .onNotice(StoreMessages.AppendRefused.class, this::onRefused)
                 .onClose(this::onDisconnected);
-        int copies = settings.get(NodeSettings.FAULTS) + 1;
-        this.peers = new Peers(cluster, host.metrics(), routes, kind, segmentLane, copies);
+        int faults = settings.get(NodeSettings.FAULTS);
+        this.peers = new Peers(cluster, host.metrics(), routes, kind, segmentLane, faults);
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
         this.retention = new SettingsInForce.Follower(settings, inForce -> {
             int segmentBytes = segmentBytes(inForce, kind);

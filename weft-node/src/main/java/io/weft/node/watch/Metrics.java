@@ -121,6 +121,8 @@ public final class Metrics {
                     "weft.archive.awaits.release",
                     Tags.empty(),
                     archive.holds().stream().anyMatch(Status.Hold::awaitsRelease) ? 1 : 0);
+            constant(registry, "weft.cluster.faults", Tags.empty(), report.faults());
+            constant(registry, "weft.cluster.faults.wanted", Tags.empty(), report.wantedFaults());
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

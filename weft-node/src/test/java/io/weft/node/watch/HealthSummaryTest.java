@@ -99,7 +99,8 @@ class HealthSummaryTest {
                 0,
                 List.of(),
                 false,
-                List.of()));
+                List.of(),
+                null));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

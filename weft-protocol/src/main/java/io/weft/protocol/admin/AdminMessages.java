@@ -4,6 +4,7 @@ import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
@@ -42,6 +43,16 @@ public final class AdminMessages {
     /** Starts splitting and merging shards until there are this many, of equal size. */
     @Tag(0xA49DC16B)
     public record Reshard(int shards) implements AdminChange<Done> {}
+
+    /** Starts changing f, the number of nodes that may fail at once. */
+    @Tag(0x2B7E94C6)
+    @Since(6)
+    public record ChangeFaults(int faults) implements AdminChange<Done> {
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
 
     /** Starts moving a shard to a node, where it stays for as long as that node is up and not draining. */
     @Tag(0xB672FE6D)

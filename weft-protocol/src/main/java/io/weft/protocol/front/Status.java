@@ -27,6 +27,7 @@ public record Status() implements Request<Status.Report> {
      * @param startWaits why nodes that have just started are not ready yet
      * @param needsTwoRacks whether {@code racks.min} has publishers wait for a second rack
      * @param warnings up to 64
+     * @param faultsChange null unless f is being changed. Meanwhile {@code faults} is the lower of the two
      */
     public record Report(
             String clusterId,
@@ -50,7 +51,13 @@ public record Status() implements Request<Status.Report> {
             @Added long latestIncarnation,
             @Added List<StartWait> startWaits,
             @Added boolean needsTwoRacks,
-            @Added List<Warning> warnings) {
+            @Added List<Warning> warnings,
+            @Added @Nullable FaultsChange faultsChange) {
+        /** The f by which copies are written. It is above {@code faults} while that is being raised. */
+        public int wantedFaults() {
+            return faultsChange == null ? faults : faultsChange.wanted;
+        }
+
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -100,9 +107,14 @@ public record Status() implements Request<Status.Report> {
                     latestIncarnation,
                     startWaits,
                     needsTwoRacks,
-                    warnings);
+                    warnings,
+                    faultsChange);
         }
     }
+
+    /** A change of f that is under way, and what is left of it, in words. */
+    @Sized
+    public record FaultsChange(int wanted, String waitingFor) {}
 
     /**
      * What {@code /ready} waits for on a node that has not been ready since it joined.

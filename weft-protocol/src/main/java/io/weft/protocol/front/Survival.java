@@ -28,7 +28,7 @@ public record Survival(int faults, int voters, int brokers, int racks, int seque
         return new Survival(
                 faults,
                 Math.min(faults, ofVoters(report)),
-                Math.min(faults, Math.max(0, brokers.size() - (faults + 1))),
+                Math.min(faults, Math.max(0, brokers.size() - (report.wantedFaults() + 1))),
                 report.needsTwoRacks() ? Math.min(faults, Math.max(0, outside - 1)) : faults,
                 Math.min(faults, Math.max(0, sequencers.size() - 1)));
     }

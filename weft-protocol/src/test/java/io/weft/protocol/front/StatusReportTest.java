@@ -48,6 +48,7 @@ class StatusReportTest {
                 0,
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -78,6 +78,8 @@ class UpgradeStepsTest {
         assertThatThrownBy(() -> cluster.await(
                         cluster.client("operator").admin().topics().change(deletion, false)))
                 .hasMessageContaining("older release");
+        assertThatThrownBy(() -> cluster.await(cluster.client("other").admin().changeFaults(0)))
+                .hasMessageContaining("older release");
 
         cluster.stop(3);
         cluster.machine(3).speakRelease(6);

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * One seed's run of all features together. In each round an operator gives random commands amid load, readers and faults. Then the
- * faults heal, and everything is read on every path. Odd seeds have a bucket.
+ * faults heal, and everything is read on every path. Odd seeds have a bucket, and a quarter change f.
  *
  * <p>The rule: each acknowledged message is readable on every path, at one position and one offset, unless a setting, a command or an
  * accepted plan removed it. A reader is told of each real loss, and of no other. Unless it is told, it ends on each key's true state in a
@@ -30,6 +30,7 @@ public final class ProductSimulation {
     private final TopicOperator topics;
     private final GroupOperator groups;
     private final Backups backups;
+    private final FaultsOperator faultsOperator;
 
     /** What a run did. Two runs of one seed give equal results. */
     record Result(int acknowledged, long checkedCommands, long events) {}
@@ -45,6 +46,7 @@ public final class ProductSimulation {
         topics = new TopicOperator(stage, operator, writers);
         groups = new GroupOperator(stage, operator, audience);
         backups = new Backups(stage);
+        faultsOperator = new FaultsOperator(stage, operator);
     }
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
@@ -65,6 +67,9 @@ public final class ProductSimulation {
         for (int round = 0; round < ROUNDS; round++) {
             playRound();
             backups.finish();
+            if (stage.changesFaults) {
+                faultsOperator.destroyAsManyAsPromised();
+            }
             if (stage.random.nextInt(3) == 0) {
                 loseAndRecover();
             }
@@ -108,6 +113,9 @@ public final class ProductSimulation {
                         audience::addAny)
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);
+        if (stage.changesFaults) {
+            commands.add(faultsOperator::change);
+        }
         return commands;
     }
 

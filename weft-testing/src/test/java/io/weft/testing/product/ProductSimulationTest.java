@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ProductSimulationTest {
     static LongStream seeds() {
-        return LongStream.range(0, 12);
+        return LongStream.range(0, 14);
     }
 
     @ParameterizedTest(name = "seed {0}")

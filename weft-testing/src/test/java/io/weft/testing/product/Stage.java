@@ -36,6 +36,9 @@ final class Stage implements SimClients {
     final SimHttp http;
     final SplittableRandom random;
     final boolean hasBucket;
+    /** Such a cluster has five nodes with every role. */
+    final boolean changesFaults;
+
     final Ledger ledger = new Ledger();
     /** The newest record of each topic that any voter has had. */
     final Map<String, Topic> records = new TreeMap<>();
@@ -57,6 +60,10 @@ final class Stage implements SimClients {
         cluster.set("failure.timeout", timeout).set("root.election.timeout", timeout);
         world = cluster.world();
         http = new SimHttp(cluster);
+        changesFaults = seed % 16 >= 12;
+        while (changesFaults && cluster.ids().size() < 5) {
+            cluster.addNode(cluster.settings(1).values().get("roles"));
+        }
         if (random.nextInt(3) == 0) {
             cluster.addNode(oneOf("archiver", "broker", "broker,sequencer"));
         }

@@ -17,6 +17,7 @@ import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;
 import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
+import io.weft.protocol.admin.AdminMessages.ChangeFaults;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Remove;
@@ -175,6 +176,11 @@ class LateCopiesTest {
                         List.of(Remove.class),
                         o -> assertThat(o.failure(o.admin.remove(5))).hasMessageContaining("stop it first"),
                         o -> o.cluster.stop(5)),
+                new Case(
+                        "f is lowered, and raised again",
+                        List.of(ChangeFaults.class),
+                        o -> o.await(o.admin.changeFaults(0)),
+                        o -> o.await(o.admin.changeFaults(1))),
                 new Case(
                         "two reshardings",
                         List.of(Reshard.class),
@@ -402,6 +408,7 @@ class LateCopiesTest {
                 status.start(),
                 status.end(),
                 status.wantedShards(),
+                status.wantedFaults(),
                 status.nodes().stream()
                         .map(node -> node.id() + " " + node.draining())
                         .toList(),
