@@ -40,3 +40,17 @@ The window is of positions, since the reader cannot see ahead without expanding 
 
 Moving the slot's commit past the message would pass the slot's earlier uncommitted messages too. So the group records the one position, and members leave it out. The shard does not know the message's slot, and keeps the position until all slots are past it.
 A position beyond the log's end is refused, since a typing mistake would drop a message that nobody has seen. A recovery that gives positions out again drops the skips among them.
+
+## Showing it
+
+The old alert needed a lag of a million messages, which a stuck queue of jobs never reaches. The age of the oldest unread message suits every rate.
+
+| Source of the age | Verdict |
+| --- | --- |
+| When the committed position was ordered | One lookup, but a group of a quiet topic looks days behind at each new message |
+| The message's timestamp | The publisher chooses it, and a replay of old data would raise alarms |
+| Reading the message | It takes the right to read, and moves data for each scrape |
+| **The topic index finds the first message of the group's topics and slots, and its epoch has the time** | Chosen. The index's search by time needed only to heed slots |
+
+It is sought only for bookmarks with a lag, and only for a second, after which lags are answered without it. The reason comes from soft state in the shard, so a failover starts its counts afresh.
+The age is the difference of two machines' clocks: the root leader's, and that of the node that answers.

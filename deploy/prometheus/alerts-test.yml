@@ -24,6 +24,8 @@ tests:
       - {series: 'weft_broker_wait_seconds_bucket{job="weft",stage="store",le="+Inf"}', values: 0+10x70}
       - {series: 'weft_broker_waiting{job="weft",instance="a"}', values: 0x29 1x40}
       - {series: 'weft_group_lag{job="weft",group="billing"}', values: 10x29 2000000+1000x40}
+      - {series: 'weft_group_behind_seconds{job="weft",group="billing"}', values: 0x29 60+60x40}
+      - {series: 'weft_group_trouble{job="weft",group="billing",reason="restarting"}', values: _x30 1x40}
       - {series: 'weft_group_lost{job="weft",group="billing"}', values: 0x29 90x5 0x35}
     promql_expr_test:
       - expr: max_over_time(ALERTS[29m])
@@ -48,5 +50,6 @@ tests:
           - {labels: '{alertname="WeftNodeNeedsAttention"}', value: 1}
           - {labels: '{alertname="WeftAcknowledgementsSlow"}', value: 1}
           - {labels: '{alertname="WeftPublishersWait"}', value: 1}
+          - {labels: '{alertname="WeftGroupBehind"}', value: 1}
           - {labels: '{alertname="WeftGroupFallingBehind"}', value: 1}
           - {labels: '{alertname="WeftGroupLostMessages"}', value: 1}

@@ -129,6 +129,12 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} is over a million messages behind, and losing ground."
 
+      - alert: WeftGroupBehind
+        expr: max by (job, group) (weft_group_behind_seconds) * on (job, group) group_right max by (job, group, reason) (weft_group_trouble) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has left a message unread for {{ $value | humanizeDuration }} ({{ $labels.reason }}). `weft groups describe` says more."
+
       - alert: WeftGroupLostMessages
         expr: max by (job, group) (max_over_time(weft_group_lost[1h])) > 0
         labels: {severity: critical}

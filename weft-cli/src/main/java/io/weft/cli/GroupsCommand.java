@@ -5,25 +5,12 @@ import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.LogPlace;
 import io.weft.client.GroupInfo;
-import io.weft.client.Lag;
 import io.weft.client.Weft;
-import io.weft.client.WeftException;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.wire.Failure;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,9 +31,6 @@ final class GroupsCommand {
 
     @Command(name = "list", description = "Lists the groups, with their members, lag and lost messages.")
     static final class ListAll implements Callable<Integer> {
-        /** Far below what a node lets wait. */
-        private static final int AT_ONCE = 64;
-
         @Mixin
         private ServerOptions server = new ServerOptions();
 
@@ -55,30 +39,14 @@ final class GroupsCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<Summary> groups;
-            List<GroupInfo> described = new ArrayList<>();
+            List<GroupSummary> groups;
             try (Weft weft = server.connect()) {
-                Iterator<String> names = weft.groups().list().iterator();
-                Queue<CompletableFuture<GroupInfo>> answers = new ArrayDeque<>();
-                while (names.hasNext() || !answers.isEmpty()) {
-                    while (names.hasNext() && answers.size() < AT_ONCE) {
-                        answers.add(weft.groups().describeAsync(names.next()));
-                    }
-                    try {
-                        described.add(answers.remove().join());
-                    } catch (CompletionException e) {
-                        // A group that was deleted meanwhile is left out.
-                        if (!(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.NOT_FOUND)) {
-                            throw e;
-                        }
-                    }
-                }
-                groups = Summary.of(weft, described, json);
+                groups = GroupSummary.of(weft, GroupSummary.describeAll(weft), json);
             }
             if (json) {
                 Output.json(groups);
             } else {
-                Summary.print(groups);
+                GroupSummary.print(groups);
             }
             return 0;
         }
@@ -98,44 +66,17 @@ final class GroupsCommand {
         @Override
         public Integer call() throws IOException {
             String name = group.checked();
-            Summary summary;
+            GroupSummary summary;
             try (Weft weft = server.connect()) {
-                summary = Summary.of(weft, List.of(weft.groups().describe(name)), true)
+                summary = GroupSummary.of(weft, List.of(weft.groups().describe(name)), true)
                         .get(0);
             }
             if (json) {
                 Output.json(summary);
                 return 0;
             }
-            Summary.print(List.of(summary));
-            printUnlessEmpty(
-                    "MEMBER SLOTS POSITION LAG LAST_POLL HOST NAME",
-                    summary.members.stream()
-                            .map(one -> List.of(
-                                    one.id,
-                                    one.slots,
-                                    orDash(one.position),
-                                    orDash(one.lag),
-                                    age(one.lastPollMs),
-                                    orDash(one.host),
-                                    orDash(one.name)))
-                            .toList());
-            printUnlessEmpty(
-                    "NAME OFFSET LAG",
-                    summary.offsets.entrySet().stream()
-                            .map(named -> List.of(
-                                    named.getKey(),
-                                    named.getValue().offset(),
-                                    orDash(summary.offsetLags.get(named.getKey()))))
-                            .toList());
+            summary.printInFull();
             return 0;
-        }
-
-        private static void printUnlessEmpty(String header, List<? extends List<?>> rows) {
-            if (!rows.isEmpty()) {
-                System.out.println();
-                Output.table(header, rows);
-            }
         }
     }
 
@@ -300,98 +241,5 @@ final class GroupsCommand {
             UsageException.require(GroupMessages.isValidName(name), GroupMessages.NAME_RULE);
             return name;
         }
-    }
-
-    record Member(
-            String id,
-            @Nullable String name,
-            @Nullable String host,
-            @Nullable Long lastPollMs,
-            int slots,
-            @Nullable Long position,
-            @Nullable Long lag) {}
-
-    record Summary(
-            String name,
-            String mode,
-            List<String> topics,
-            @Nullable Long position,
-            long end,
-            @Nullable Long lag,
-            boolean lagIsExact,
-            @Nullable Long lost,
-            boolean lostIsExact,
-            List<Member> members,
-            Map<String, GroupInfo.Offset> offsets,
-            Map<String, Long> offsetLags) {
-        static List<Summary> of(Weft weft, List<GroupInfo> groups, boolean withShares) {
-            return weft.groups().withLagsAsync(groups, withShares, Long.MAX_VALUE).join().stream()
-                    .map(counted -> of(counted.group(), counted.lag().orElse(null)))
-                    .toList();
-        }
-
-        static Summary of(GroupInfo group, @Nullable Lag lag) {
-            Map<String, Long> shares = new TreeMap<>(lag == null ? Map.of() : lag.shares());
-            List<Member> members = group.members().stream()
-                    .map(one -> new Member(
-                            Long.toHexString(one.id()),
-                            one.activity().map(GroupInfo.Activity::name).orElse(null),
-                            one.activity().map(GroupInfo.Activity::host).orElse(null),
-                            one.activity()
-                                    .map(its -> its.sinceLastPoll().toMillis())
-                                    .orElse(null),
-                            one.slots(),
-                            orNull(one.position()),
-                            shares.get(Long.toHexString(one.id()))))
-                    .toList();
-            shares.keySet().retainAll(group.partitionOffsets().keySet());
-            return new Summary(
-                    group.name(),
-                    group.mode(),
-                    group.topicsRead(),
-                    orNull(group.position()),
-                    group.end(),
-                    lag == null ? null : lag.messages(),
-                    lag != null && lag.exact(),
-                    lag == null ? null : lag.lost(),
-                    lag != null && lag.lostIsExact(),
-                    members,
-                    shown(group.offsets()),
-                    shares);
-        }
-
-        /** A name that starts with '#' is a coordinator's own bookkeeping, such as a Kafka group's members. */
-        private static Map<String, GroupInfo.Offset> shown(Map<String, GroupInfo.Offset> offsets) {
-            Map<String, GroupInfo.Offset> shown = new TreeMap<>(offsets);
-            shown.keySet().removeIf(name -> name.startsWith("#"));
-            return shown;
-        }
-
-        static void print(List<Summary> groups) {
-            Output.table(
-                    "GROUP MODE MEMBERS POSITION LAG LOST TOPICS",
-                    groups.stream()
-                            .map(group -> List.of(
-                                    group.name,
-                                    group.mode,
-                                    group.members.size(),
-                                    orDash(group.position),
-                                    orDash(group.lag),
-                                    (group.lost == null || group.lostIsExact ? "" : "<=") + orDash(group.lost),
-                                    group.topics.isEmpty() ? "*" : String.join(",", group.topics)))
-                            .toList());
-        }
-    }
-
-    private static @Nullable Long orNull(OptionalLong number) {
-        return number.isPresent() ? number.getAsLong() : null;
-    }
-
-    private static String orDash(@Nullable Object value) {
-        return value == null || value.equals("") ? "-" : value.toString();
-    }
-
-    private static String age(@Nullable Long ms) {
-        return ms == null ? "-" : ms / 1000 + "s";
     }
 }

@@ -51,7 +51,8 @@ final class StatusCommand implements Callable<Integer> {
             Map<String, String> settings,
             @Nullable List<Integer> unfitBrokers,
             @Nullable List<FailedDisk> failedDisks,
-            @Nullable Boolean retentionBehind) {}
+            @Nullable Boolean retentionBehind,
+            @Nullable List<LateGroup> groupsBehind) {}
 
     @Override
     public Integer call() throws IOException {
@@ -69,6 +70,8 @@ final class StatusCommand implements Callable<Integer> {
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
             keys = report.rootLeader() == 0 || json ? "" : KeysCommand.question(server, caller, TIMEOUT);
         }
+        Optional<List<LateGroup>> late =
+                report.ready() ? LateGroup.findAll(server).join() : Optional.empty();
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();
@@ -82,7 +85,8 @@ final class StatusCommand implements Callable<Integer> {
                     values,
                     disks.map(UnfitBrokers::nodes).orElse(null),
                     disks.map(UnfitBrokers::failedDisks).orElse(null),
-                    behind.orElse(null)));
+                    behind.orElse(null),
+                    late.orElse(null)));
         } else {
             print(
                     report,
@@ -92,6 +96,9 @@ final class StatusCommand implements Callable<Integer> {
                     disks.orElse(UnfitBrokers.NONE),
                     behind.orElse(false));
             keys.lines().forEach(System.out::println);
+            if (report.ready()) {
+                LateGroup.print(late);
+            }
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()

@@ -1,6 +1,10 @@
 package io.weft.client;
 
+import io.weft.protocol.group.PresenceMessages.MemberReport;
+import io.weft.protocol.group.PresenceMessages.MemberReports;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param end the end of the log, just afterwards
  * @param offsets those stored by {@link Groups#commitOffsets}, by name
  * @param fence the highest under which they were stored
+ * @param skipped the positions that it {@linkplain Groups#skip skips}, in order
+ * @param restarts how many members in a row have lately left it at its present position. A failover forgets that
  */
 public record GroupInfo(
         String name,
@@ -27,7 +33,22 @@ public record GroupInfo(
         OptionalLong position,
         long end,
         Map<String, Offset> offsets,
-        long fence) {
+        long fence,
+        List<Long> skipped,
+        int restarts) {
+    public GroupInfo(
+            String name,
+            boolean sharedByKey,
+            List<String> topics,
+            long generation,
+            List<Member> members,
+            OptionalLong position,
+            long end,
+            Map<String, Offset> offsets,
+            long fence) {
+        this(name, sharedByKey, topics, generation, members, position, end, offsets, fence, List.of(), 0);
+    }
+
     /**
      * How many positions lie after the committed one, those of other topics included. A Kafka group commits offsets, so for it
      * this is only an upper bound. {@link Groups#lag} counts the unread messages of either kind.
@@ -65,17 +86,35 @@ public record GroupInfo(
         return lagOf(member.position());
     }
 
-    GroupInfo withActivities(Map<Long, Activity> byMember) {
+    GroupInfo with(MemberReports reports) {
+        Map<Long, Activity> byMember = new HashMap<>();
+        for (MemberReport report : reports.members()) {
+            Presence said = report.presence();
+            byMember.put(
+                    report.member(),
+                    new Activity(
+                            said.name(),
+                            said.host(),
+                            Duration.ofMillis(said.idleMs()),
+                            Duration.ofMillis(report.sinceProgressMs()),
+                            said.hung()));
+        }
+        return with(byMember, Arrays.stream(reports.skipped()).boxed().toList(), reports.restarts());
+    }
+
+    /** For one that was made of a state alone. */
+    GroupInfo withReportsOf(GroupInfo earlier) {
+        Map<Long, Activity> byMember = new HashMap<>();
+        earlier.members.forEach(one -> one.activity.ifPresent(activity -> byMember.put(one.id, activity)));
+        return with(byMember, earlier.skipped, earlier.restarts);
+    }
+
+    private GroupInfo with(Map<Long, Activity> byMember, List<Long> skips, int restarted) {
         List<Member> known = members.stream()
                 .map(one -> new Member(one.id, one.slots, one.position, Optional.ofNullable(byMember.get(one.id))))
                 .toList();
-        return new GroupInfo(name, sharedByKey, topics, generation, known, position, end, offsets, fence);
-    }
-
-    Map<Long, Activity> activities() {
-        Map<Long, Activity> byMember = new HashMap<>();
-        members.forEach(one -> one.activity.ifPresent(activity -> byMember.put(one.id, activity)));
-        return byMember;
+        return new GroupInfo(
+                name, sharedByKey, topics, generation, known, position, end, offsets, fence, skips, restarted);
     }
 
     private OptionalLong lagOf(OptionalLong committed) {
@@ -114,9 +153,10 @@ public record GroupInfo(
      *
      * @param host the address that its connection comes from
      * @param sinceLastPoll exact to about half a second. See {@link ReaderBuilder#pollTimeout} for what counts as a poll
-     * @param hung whether that is beyond its poll timeout
+     * @param sinceProgress since a commit of its last moved a position, or else since it joined or the last failover
+     * @param hung whether the first of those is beyond its poll timeout
      */
-    public record Activity(String name, String host, Duration sinceLastPoll, boolean hung) {}
+    public record Activity(String name, String host, Duration sinceLastPoll, Duration sinceProgress, boolean hung) {}
 
     /** A number that is kept under a name, with any text that goes with it. */
     public record Offset(long offset, String note) {}

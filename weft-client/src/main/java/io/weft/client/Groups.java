@@ -18,18 +18,14 @@ import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
-import io.weft.protocol.group.PresenceMessages.MemberReport;
 import io.weft.protocol.group.PresenceMessages.MemberReports;
-import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +84,9 @@ public final class Groups {
         return ask(new DescribeGroup(checkName(group)))
                 .thenCompose(state -> log.boundsAsync()
                         .thenApply(bounds -> info(group, state, bounds.end()))
-                        .thenCombine(activities(group, state), GroupInfo::withActivities));
+                        .thenCombine(
+                                reports(group, state),
+                                (info, reports) -> reports.map(info::with).orElse(info)));
     }
 
     /**
@@ -129,14 +127,6 @@ public final class Groups {
                 }));
     }
 
-    /** The positions that a group {@linkplain #skip skips}, in order. */
-    public CompletableFuture<List<Long>> skippedAsync(String group) {
-        return askIfUpgraded(new DescribeMembers(checkName(group)))
-                .thenApply(answer -> answer.stream()
-                        .flatMap(reports -> Arrays.stream(reports.skipped()).boxed())
-                        .toList());
-    }
-
     /** How many of its own messages a group has not committed. Empty if it has neither a position nor Kafka's offsets. */
     public Optional<Lag> lag(String group) {
         return Optional.ofNullable(weft.await(describeAsync(group).thenCompose(info -> lagsAsync(List.of(info), true)))
@@ -156,12 +146,14 @@ public final class Groups {
 
     /** The same, but only messages below a position count: those that a trim there would cost. */
     public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
-        return new LagQuestions(log, below, false).ask(groups, withShares).thenApply(counted -> {
-            Map<String, Lag> lags = new TreeMap<>();
-            counted.forEach(
-                    one -> one.lag().ifPresent(lag -> lags.put(one.group().name(), lag)));
-            return lags;
-        });
+        return new LagQuestions(log, below, false, false)
+                .ask(groups, withShares)
+                .thenApply(counted -> {
+                    Map<String, Lag> lags = new TreeMap<>();
+                    counted.forEach(one ->
+                            one.lag().ifPresent(lag -> lags.put(one.group().name(), lag)));
+                    return lags;
+                });
     }
 
     /**
@@ -171,7 +163,12 @@ public final class Groups {
      * @param below {@code Long.MAX_VALUE} to count all messages
      */
     public CompletableFuture<List<GroupLag>> withLagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
-        return new LagQuestions(log, below, true).ask(groups, withShares);
+        return new LagQuestions(log, below, true, below == Long.MAX_VALUE).ask(groups, withShares);
+    }
+
+    /** Each group's lag and how far it is {@linkplain GroupLag#behind behind}, beside the description that is given. It suits many groups. */
+    public CompletableFuture<List<GroupLag>> behindAsync(List<GroupInfo> groups) {
+        return new LagQuestions(log, Long.MAX_VALUE, false, true).ask(groups, false);
     }
 
     /** Makes a group resume at a position, and creates it if need be. It must have no members. */
@@ -344,34 +341,21 @@ public final class Groups {
                         + " s: check the cluster with `weft status`");
     }
 
-    private CompletableFuture<Map<Long, GroupInfo.Activity>> activities(String group, GroupState state) {
-        Map<Long, GroupInfo.Activity> byMember = new HashMap<>();
-        if (state.members().length == 0) {
-            return CompletableFuture.completedFuture(byMember);
+    /** Empty for a group that has only named offsets, and until an upgrade has ended. */
+    private CompletableFuture<Optional<MemberReports>> reports(String group, GroupState state) {
+        if (lowest(state, Slots.ALL).isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        return askIfUpgraded(new DescribeMembers(group)).thenApply(answer -> {
-            for (MemberReport report : answer.map(MemberReports::members).orElse(List.of())) {
-                Presence said = report.presence();
-                byMember.put(
-                        report.member(),
-                        new GroupInfo.Activity(
-                                said.name(), said.host(), Duration.ofMillis(said.idleMs()), said.hung()));
-            }
-            return byMember;
-        });
-    }
-
-    /** Empty until an upgrade has ended. */
-    private <R> CompletableFuture<Optional<R>> askIfUpgraded(Request<R> request) {
         return Weft.start(
                 home.loop(),
-                (onReply, onFailure) -> home.askFront(request, reply -> onReply.accept(Optional.of(reply)), failure -> {
-                    if (failure.equals(Request.TOO_NEW)) {
-                        onReply.accept(Optional.empty());
-                    } else {
-                        onFailure.accept(failure);
-                    }
-                }));
+                (onReply, onFailure) -> home.askFront(
+                        new DescribeMembers(group), reply -> onReply.accept(Optional.of(reply)), failure -> {
+                            if (failure.equals(Request.TOO_NEW)) {
+                                onReply.accept(Optional.empty());
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        }));
     }
 
     /** The revision was learned before the fence is read, and is never renewed. */

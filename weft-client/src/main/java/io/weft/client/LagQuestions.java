@@ -5,6 +5,7 @@ import io.weft.protocol.lag.LagMessages;
 import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.lag.LagMessages.Lags;
 import io.weft.protocol.lag.LagMessages.NamedState;
+import io.weft.protocol.lag.LagMessages.Oldest;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param withStates whether each group is described anew, as it was counted
  */
-record LagQuestions(Log log, long below, boolean withStates) {
+record LagQuestions(Log log, long below, boolean withStates, boolean withOldest) {
     CompletableFuture<List<GroupLag>> ask(List<GroupInfo> groups, boolean withShares) {
         int most = withShares || withStates ? LagMessages.MAX_STATES_ASKED : LagMessages.MAX_GROUPS_ASKED;
         if (groups.isEmpty()) {
@@ -26,8 +27,8 @@ record LagQuestions(Log log, long below, boolean withStates) {
         } else if (groups.size() > most) {
             return askInTwo(groups, most, withShares);
         }
-        return log.askIfUpgraded(
-                        new AskLags(groups.stream().map(GroupInfo::name).toList(), withShares, below, withStates))
+        return log.askIfUpgraded(new AskLags(
+                        groups.stream().map(GroupInfo::name).toList(), withShares, below, withStates, withOldest))
                 .thenCompose(answer -> answer.map(lags -> counted(groups, lags)).orElseGet(() -> bounded(groups)))
                 .exceptionallyCompose(thrown ->
                         thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.FULL
@@ -57,24 +58,30 @@ record LagQuestions(Log log, long below, boolean withStates) {
         if (states.isEmpty()) {
             // Shares mean nothing beside an earlier description, and a node of release 0.5 sends no later one.
             lags.replaceAll((name, lag) -> withStates ? lag.withoutShares() : lag);
-            return CompletableFuture.completedFuture(pair(groups.stream(), lags));
+            return CompletableFuture.completedFuture(pair(groups.stream(), lags, answer.oldest()));
         }
         return log.boundsAsync()
                 .thenApply(bounds -> pair(
                         groups.stream()
                                 .map(group -> states.containsKey(group.name())
                                         ? Groups.info(group.name(), states.get(group.name()), bounds.end())
-                                                .withActivities(group.activities())
+                                                .withReportsOf(group)
                                         : group),
-                        lags));
+                        lags,
+                        answer.oldest()));
     }
 
     private CompletableFuture<List<GroupLag>> bounded(List<GroupInfo> groups) {
-        return log.boundsAsync().thenApply(bounds -> pair(groups.stream(), Lag.bounded(groups, bounds.start())));
+        return log.boundsAsync()
+                .thenApply(bounds -> pair(groups.stream(), Lag.bounded(groups, bounds.start()), List.of()));
     }
 
-    private static List<GroupLag> pair(Stream<GroupInfo> groups, Map<String, Lag> lags) {
-        return groups.map(group -> new GroupLag(group, Optional.ofNullable(lags.get(group.name()))))
+    private static List<GroupLag> pair(Stream<GroupInfo> groups, Map<String, Lag> lags, List<Oldest> oldest) {
+        Map<String, Behind> behind = oldest.stream().collect(Collectors.toMap(Oldest::group, Behind::of));
+        return groups.map(group -> new GroupLag(
+                        group,
+                        Optional.ofNullable(lags.get(group.name())),
+                        Optional.ofNullable(behind.get(group.name()))))
                 .toList();
     }
 }

@@ -125,7 +125,7 @@ public final class Node {
         QuotaAgent.start(host, agent, front.loop());
         LocalIndex epochs = IndexServer.start(host, agent);
         ArchiveServer archive = new ArchiveServer(host, agent, epochs, front.loop());
-        LagService lags = new LagService(host, agent);
+        LagService lags = new LagService(host, agent, epochs, archive);
         Root root = roles.contains(Role.ROOT) ? startRoot(lags, onRoot) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);

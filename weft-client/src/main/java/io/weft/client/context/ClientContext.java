@@ -49,7 +49,8 @@ public final class ClientContext {
         boolean inNode = binding.history().equals(History.NONE);
         this.ownNode = inNode ? seeds.get(0) : "";
         this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds, inNode);
-        this.lagCalls = new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0, false), seeds, inNode);
+        this.lagCalls =
+                new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0, false, false), seeds, inNode);
         onHistoryEnded(this::close);
     }
 

@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.protocol.group.PresenceMessages.Presence;
+import io.weft.protocol.time.Times;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -9,8 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * looks at them on the loop. So the time is exact to one heartbeat, and a poll reads no clock for it.
  */
 public final class PollWatch {
-    private static final long NUDGE_NS = 1_000_000_000L;
-
     private final MemberOptions options;
     private final AtomicBoolean worked = new AtomicBoolean(true);
     private volatile boolean waiting;
@@ -44,7 +43,7 @@ public final class PollWatch {
 
     /** An event loop polls only when it is woken, so it must be woken also while there are no messages. */
     boolean needsNudge(long nowNs) {
-        return ownIdleNs(nowNs) > Math.min(NUDGE_NS, options.pollTimeoutNs() / 4);
+        return ownIdleNs(nowNs) > Math.min(Times.HOUSEKEEPING_NS, options.pollTimeoutNs() / 4);
     }
 
     private long ownIdleNs(long nowNs) {

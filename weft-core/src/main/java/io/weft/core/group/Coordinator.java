@@ -111,7 +111,8 @@ public final class Coordinator implements Tenant<GroupTable> {
     public record DescribeReading(String group) implements GroupRequest<Reading> {}
 
     /** {@code readScope} is that of its latest join. */
-    public record Reading(GroupState state, long readScope) {}
+    public record Reading(
+            GroupState state, long readScope, @Added long[] skipped) {}
 
     @Override
     public GroupTable newState() {
@@ -155,7 +156,8 @@ public final class Coordinator implements Tenant<GroupTable> {
                     state,
                     group.generation() > 0
                             ? group.readScope()
-                            : KafkaGroups.readScope(KafkaGroups.byName(state.offsets())));
+                            : KafkaGroups.readScope(KafkaGroups.byName(state.offsets())),
+                    group.uncommitted.skipped());
         });
         route(
                 routes,

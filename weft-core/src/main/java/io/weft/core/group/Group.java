@@ -50,6 +50,7 @@ final class Group {
     private static final int TOPIC_BYTES = 48;
 
     final Roster roster;
+    final Restarts restarts = new Restarts();
     final Uncommitted uncommitted = new Uncommitted();
 
     private final SortedMap<String, Offset> offsets = new TreeMap<>();
@@ -291,6 +292,14 @@ final class Group {
         reshape();
     }
 
+    /** Only the shard's owner calls this, before it records a leave. */
+    void noteLeaving(long member, long nowNs) {
+        long lowest = lowestPosition();
+        if (roster.ownedSince(member, generation()).stream().anyMatch(slot -> positions[slot] == lowest)) {
+            restarts.onLeft(lowest, nowNs);
+        }
+    }
+
     void leave(long member) {
         roster.leave(member);
         forgetPassedFloors(lowestPosition());
@@ -299,7 +308,11 @@ final class Group {
     }
 
     void commit(CommitSlots commit) {
-        roster.onStep(commit.member(), commit.sequence());
+        GroupMember member = roster.onStep(commit.member(), commit.sequence());
+        if (commit.progress().stream()
+                .anyMatch(part -> part.slots().stream().anyMatch(slot -> positions[slot] < part.position()))) {
+            member.ticksSinceProgress = 0;
+        }
         Progress.copy(commit.progress(), positions);
         uncommitted.onCommitted(positions);
     }

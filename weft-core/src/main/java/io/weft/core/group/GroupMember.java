@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A member. Its counts of ticks and its presence are soft state, so a new owner of the shard gives it its whole time again. */
 final class GroupMember {
-    private static final int BEAT_TICKS = 3;
-    private static final int LIVELY_TICKS = 3 * BEAT_TICKS;
-
     final long id;
     final int timeoutMs;
     long sequence;
@@ -23,6 +20,7 @@ final class GroupMember {
     long logStart = Long.MAX_VALUE;
 
     int holdingTicks;
+    long ticksSinceProgress;
 
     /** Whether this owner of the shard has had its join or a heartbeat. */
     private boolean heard;
@@ -56,20 +54,21 @@ final class GroupMember {
     void onTick() {
         silentTicks++;
         ticksSincePresence++;
+        ticksSinceProgress++;
     }
 
     /** Whether it would read the slots of another. */
     boolean couldTakeOver() {
-        return heard && silentTicks <= LIVELY_TICKS && !isFinished() && !isHung();
+        return heard && silentTicks <= 3 * GroupTable.NOTICE_TICKS && !isFinished() && !isHung();
     }
 
     /** A heartbeat that is overdue tells of no poll. */
     Optional<MemberReport> report() {
-        long overdueMs = (long) Math.max(0, ticksSincePresence - BEAT_TICKS) * GroupTable.TICK_MS;
+        long overdueMs = (long) Math.max(0, ticksSincePresence - GroupTable.NOTICE_TICKS) * GroupTable.TICK_MS;
         return Optional.ofNullable(presence)
                 .map(said ->
                         new Presence(said.number(), said.name(), said.host(), said.idleMs() + overdueMs, said.hung()))
-                .map(now -> new MemberReport(id, now));
+                .map(now -> new MemberReport(id, now, ticksSinceProgress * GroupTable.TICK_MS));
     }
 
     boolean isFinished() {

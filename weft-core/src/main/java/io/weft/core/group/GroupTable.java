@@ -61,7 +61,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     static final int TICK_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.TICK_NS);
 
     /** A member hears that slots are revoked only at its next heartbeat, and has its whole timeout from then. */
-    private static final int NOTICE_TICKS = 3;
+    static final int NOTICE_TICKS = 3;
 
     /** Deletes nothing, since no group has this name. Like any deletion, it stops earlier requests from creating a group. */
     static final DeleteGroup DELETE_NONE = new DeleteGroup("\0", 0);
@@ -368,6 +368,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 member.holdingTicks = revoked.isEmpty() ? 0 : member.holdingTicks + 1;
                 member.onTick();
                 if (member.silentTicks > member.timeoutMs / TICK_MS) {
+                    group.noteLeaving(member.id, bucket.loop().nowNs());
                     due.add(new LeaveGroup(name, member.id));
                 } else if (member.holdingTicks > member.timeoutMs / TICK_MS + NOTICE_TICKS) {
                     due.add(new ReleaseSlots(name, member.id, member.sequence, revoked));

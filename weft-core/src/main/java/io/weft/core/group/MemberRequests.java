@@ -67,7 +67,7 @@ final class MemberRequests {
         Group group = existing(bucket, keep.group());
         if (member.isHung() && group.members().stream().anyMatch(GroupMember::couldTakeOver)) {
             LOG.warn("Group {} drops its member {}, which has stopped polling", keep.group(), member);
-            record(bucket, new LeaveGroup(keep.group(), keep.member()));
+            leave(bucket, new LeaveGroup(keep.group(), keep.member()));
             throw dropped(keep.group());
         }
         return group.generation() == keep.generation()
@@ -104,7 +104,8 @@ final class MemberRequests {
                 group.members().stream()
                         .flatMap(member -> member.report().stream())
                         .toList(),
-                group.uncommitted.skipped());
+                group.uncommitted.skipped(),
+                group.restarts.countAt(group.lowestPosition(), bucket.loop().nowNs()));
     }
 
     /** Like a note, it is taken on full disks. */
@@ -224,6 +225,7 @@ final class MemberRequests {
     Done leave(Owned<GroupTable> bucket, LeaveGroup leave) {
         Group group = bucket.state().get(leave.group());
         if (group != null && group.member(leave.member()) != null) {
+            group.noteLeaving(leave.member(), bucket.loop().nowNs());
             record(bucket, leave);
         }
         return DONE;

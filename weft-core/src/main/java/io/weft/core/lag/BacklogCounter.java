@@ -56,6 +56,8 @@ final class BacklogCounter {
     private long patienceNs;
     private long marked;
     private long start;
+    private long logStart;
+    private long end;
 
     /** Only positions under {@code below} count as unread. */
     BacklogCounter(LagSources sources, long below) {
@@ -189,6 +191,20 @@ final class BacklogCounter {
         return marks.stream()
                 .map(mark -> Objects.requireNonNull(backlogs.get(mark)))
                 .reduce(Backlog.NONE, Backlog::plus);
+    }
+
+    /** After the count: the same place as a position, and not below what is kept. */
+    Bookmark atPosition(Bookmark mark) {
+        Found places = found.get(mark);
+        long at = places == null
+                ? logStart
+                : mark.kind() == Kind.OFFSET ? places.reader().position() : mark.floor();
+        return mark.from(Math.max(at, mark.kind() == Kind.OFFSET ? 0 : mark.at()));
+    }
+
+    /** After the count: the log's end. */
+    long end() {
+        return end;
     }
 
     /** A start of the log up to which every loss is counted. */
@@ -346,6 +362,8 @@ final class BacklogCounter {
                 .map(Map.Entry::getKey)
                 .toList();
         Consumer<Noted> take = noted -> {
+            logStart = noted.start();
+            end = noted.end();
             Map<Bookmark, Long> before = new LinkedHashMap<>();
             IntStream.range(0, forgotten.size()).forEach(i -> before.put(forgotten.get(i), noted.counts()[i]));
             start = found.entrySet().stream()

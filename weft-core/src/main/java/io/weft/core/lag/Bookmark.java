@@ -45,6 +45,17 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         return new Bookmark("", Lookup.WHOLE_TOPIC, Slots.ALL, position, Kind.POSITION, 0);
     }
 
+    Bookmark from(long position) {
+        return new Bookmark(topic, partition, slots, position, Kind.POSITION, floor);
+    }
+
+    /** Finds its first message from its position on. */
+    Lookup first() {
+        return partition == Lookup.WHOLE_TOPIC
+                ? Lookup.firstInSlots(slots, at)
+                : Lookup.atTime(partition, Long.MIN_VALUE, at);
+    }
+
     List<Lookup> lookups(long below) {
         if (partition != Lookup.WHOLE_TOPIC && !slots.equals(Slots.ALL)) {
             return Stream.of(at, floor, Math.min(floor, below))

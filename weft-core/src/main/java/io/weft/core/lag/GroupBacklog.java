@@ -4,6 +4,7 @@ import static io.weft.protocol.group.GroupMessages.NO_POSITION;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
+import io.weft.core.group.Coordinator.Reading;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.PassedFloors;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupBacklog {
     private final String name;
     private final BacklogCounter counter;
+    private final long[] owners;
+    private final long[] skipped;
     private final List<Bookmark> whole = new ArrayList<>();
     private final Map<String, List<Bookmark>> shares = new LinkedHashMap<>();
 
@@ -37,11 +40,14 @@ final class GroupBacklog {
     /** {@code readable} is what its rights allow, if they are limited and it reads the whole log. */
     GroupBacklog(
             String name,
-            GroupState state,
+            Reading reading,
             ReadableTopics.@Nullable Found readable,
             boolean withShares,
             BacklogCounter counter) {
+        GroupState state = reading.state();
         this.name = name;
+        this.owners = state.owners();
+        this.skipped = reading.skipped();
         this.counter = counter;
         this.topicsKnown = readable == null || readable.known();
         topics.addAll(readable == null ? List.of() : readable.topics());
@@ -79,6 +85,26 @@ final class GroupBacklog {
                 counts.add(new NamedCount(share, counter.sum(marks).unread())));
         Backlog backlog = backlog();
         return new Lag(name, backlog.unread(), backlog.unreadIsExact(), counts);
+    }
+
+    /** Where its unread messages begin, or a little before. */
+    List<Bookmark> unreadFrom() {
+        return whole.stream()
+                .filter(mark -> counter.sum(List.of(mark)).unread() > 0)
+                .map(counter::atPosition)
+                .toList();
+    }
+
+    boolean skips(long position) {
+        return Arrays.binarySearch(skipped, position) >= 0;
+    }
+
+    long[] ownersOf(Slots slots) {
+        return slots.stream()
+                .mapToLong(slot -> owners[slot])
+                .filter(owner -> owner != 0)
+                .distinct()
+                .toArray();
     }
 
     Loss loss() {

@@ -87,7 +87,7 @@ final class GroupCounter {
 
     private void add(String name, Reading reading, ReadableTopics.@Nullable Found readable) {
         onState.accept(name, reading.state());
-        groups.add(new GroupBacklog(name, reading.state(), readable, withShares, counter));
+        groups.add(new GroupBacklog(name, reading, readable, withShares, counter));
         onDescribed();
     }
 

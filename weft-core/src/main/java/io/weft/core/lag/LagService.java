@@ -1,6 +1,7 @@
 package io.weft.core.lag;
 
 import io.weft.core.access.ReadableTopics;
+import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -9,6 +10,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.group.GroupRoutes;
 import io.weft.core.host.Host;
+import io.weft.core.index.LocalIndex;
 import io.weft.core.topicindex.Indexers;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.GroupState;
@@ -19,6 +21,7 @@ import io.weft.protocol.lag.LagMessages.AskTopicCounts;
 import io.weft.protocol.lag.LagMessages.GivenUpTopics;
 import io.weft.protocol.lag.LagMessages.Lags;
 import io.weft.protocol.lag.LagMessages.NamedState;
+import io.weft.protocol.lag.LagMessages.Oldest;
 import io.weft.protocol.lag.LagMessages.Resume;
 import io.weft.protocol.lag.LagMessages.TopicCounts;
 import io.weft.protocol.memory.MemoryUse;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,12 +53,16 @@ public final class LagService {
     private static final int QUESTIONS_AT_ONCE = 2;
 
     private final Loop loop;
+    private final LocalIndex epochs;
+    private final ArchiveServer archive;
     private final Routes routes = new Routes();
 
     /** They exist once the node has joined, and so before any request. */
     private final CompletableFuture<LagSources> joined = new CompletableFuture<>();
 
-    public LagService(Host host, Agent agent) {
+    public LagService(Host host, Agent agent, LocalIndex epochs, ArchiveServer archive) {
+        this.epochs = epochs;
+        this.archive = archive;
         loop = host.newLoop("lag");
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
         onQuestion(AskLags.class, this::countLags);
@@ -106,25 +114,32 @@ public final class LagService {
                 .distinct()
                 .toList();
         Map<String, GroupState> states = new HashMap<>();
-        Consumer<List<GroupBacklog>> answer = all -> {
-            List<GroupBacklog> shown =
-                    all.stream().filter(group -> group.hasLagFor(asker)).toList();
-            reply.send(new Lags(
-                    shown.stream().map(GroupBacklog::lag).toList(),
-                    shown.stream()
-                            .map(GroupBacklog::loss)
-                            .filter(loss -> loss.messages() > 0)
-                            .toList(),
-                    shown.stream()
-                            .flatMap(group -> Stream.ofNullable(states.get(group.name()))
-                                    .map(state -> new NamedState(
-                                            group.name(), GroupRoutes.seenBy(asker, group.name(), state))))
-                            .toList()));
-        };
+        BiConsumer<List<GroupBacklog>, List<Oldest>> answer = (shown, oldest) -> reply.send(new Lags(
+                shown.stream().map(GroupBacklog::lag).toList(),
+                shown.stream()
+                        .map(GroupBacklog::loss)
+                        .filter(loss -> loss.messages() > 0)
+                        .toList(),
+                shown.stream()
+                        .flatMap(group -> Stream.ofNullable(states.get(group.name()))
+                                .map(state ->
+                                        new NamedState(group.name(), GroupRoutes.seenBy(asker, group.name(), state))))
+                        .toList(),
+                oldest));
         BacklogCounter counter = request.below() == Long.MAX_VALUE
                 ? new BacklogCounter(sources(), Long.MAX_VALUE).impatient()
                 : BacklogCounter.ofTrim(sources(), request.below()).impatient();
-        new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail)
+        Consumer<List<GroupBacklog>> onCounted = all -> {
+            List<GroupBacklog> shown =
+                    all.stream().filter(group -> group.hasLagFor(asker)).toList();
+            if (request.withOldest() && cluster.view().hasFormat(6)) {
+                OrderClock clock = new OrderClock(cluster, epochs, archive);
+                new OldestUnread(sources(), clock, counter.end(), oldest -> answer.accept(shown, oldest)).find(shown);
+            } else {
+                answer.accept(shown, List.of());
+            }
+        };
+        new GroupCounter(sources(), counter, names, request.byMember(), onCounted, reply::fail)
                 .start(request.withStates() ? states::put : (name, state) -> {});
     }
 

@@ -197,6 +197,11 @@ final class ArchivedLookups {
         private CompletableFuture<Place> run(Place edge, Place other) {
             if (from >= edge.position()) {
                 return completedFuture(above);
+            } else if (lookup.slots() != null && !lookup.isForPosition()) {
+                Sought inAnySlot = new Sought(topic, ofFiles, Lookup.firstInSlots(Slots.ALL, from), from, edge, 0);
+                return above.lastEnd() > from
+                        ? onLoop(archive.find(inAnySlot)).thenApply(found -> found.orElse(above))
+                        : completedFuture(above);
             } else if (lookup.slots() != null) {
                 return atPosition(edge)
                         .thenApply(whole -> inSlots(whole, edge.messages() - whole.messages(), other))

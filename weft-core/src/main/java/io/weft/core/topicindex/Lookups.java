@@ -265,7 +265,9 @@ final class Lookups {
             for (Stretch stretch : stretches) {
                 Count after = stretch.count == null ? null : count.then(stretch.count, numbering);
                 if (after == null || isBeyond(after)) {
-                    return replay(start, count, stretch.changedFrom, stretch.to);
+                    // A stretch whose slots are not counted may not hold what is sought.
+                    return replay(
+                            start, count, stretch.changedFrom, after == null && !isForPosition ? through : stretch.to);
                 }
                 count = after;
             }
@@ -281,7 +283,7 @@ final class Lookups {
         private CompletableFuture<Found> replay(long known, Count before, long changedFrom, long to) {
             long first = Math.max(known, changedFrom);
             if (!isForPosition) {
-                return replays.find(topic, numbering, lookup.partition(), new Found(first, before), to, this::isBeyond);
+                return replays.find(topic, numbering, lookup, new Found(first, before), to, this::isBeyond);
             }
             RecentBatches.Batch batch = tail.recentAt(from);
             if (batch != null

@@ -164,6 +164,7 @@ final class PendingLookups {
     private static boolean isValid(Lookup lookup) {
         return lookup.slots() == null
                 ? lookup.partition() >= Lookup.WHOLE_TOPIC || lookup.equals(Lookup.TOTAL)
-                : lookup.partition() >= Lookup.WHOLE_TOPIC && lookup.kind() == Lookup.Kind.POSITION;
+                : (lookup.partition() >= Lookup.WHOLE_TOPIC && lookup.kind() == Lookup.Kind.POSITION)
+                        || lookup.equals(Lookup.firstInSlots(lookup.slots(), lookup.from()));
     }
 }

@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -82,12 +83,13 @@ final class Replays {
         return result;
     }
 
-    /** Finds the first message of a partition with which a count, which begins as {@code from} has it, passes a test. */
+    /** Finds the first message of a lookup's partition and slots with which a count, which begins as {@code from} has it, passes a test. */
     CompletableFuture<Found> find(
-            Topic topic, Numbering numbering, int partition, Found from, long to, Predicate<Count> isBeyond) {
-        Watcher watcher = new Watcher(numbering, partition, from.below, isBeyond);
+            Topic topic, Numbering numbering, Lookup among, Found from, long to, Predicate<Count> isBeyond) {
+        Watcher watcher = new Watcher(numbering, among.partition(), from.below, isBeyond);
         Consumer<TopicCounts> onEnd = counts -> watcher.result.complete(new Found(to, watcher.count));
-        add(new Job(topic, numbering, Slots.ALL, from.position, to, watcher, onEnd, watcher.result));
+        Slots slots = Objects.requireNonNullElse(among.slots(), Slots.ALL);
+        add(new Job(topic, numbering, slots, from.position, to, watcher, onEnd, watcher.result));
         return watcher.result;
     }
 

@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.weft.client.GroupLag;
 import io.weft.protocol.front.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -133,9 +134,34 @@ public final class Metrics {
                     Tags.empty(),
                     report.absentVoters().size());
         });
+        addGroups(registry, consumption);
+        consumption.totals().topics().forEach((topic, total) -> {
+            registry.counter("weft.topic.messages", "topic", topic).increment((double) total.messages());
+            constant(registry, "weft.topic.inexact", Tags.of("topic", topic), total.exact() ? 0 : 1);
+        });
+        return registry.scrape();
+    }
+
+    private static void addGroups(MeterRegistry registry, Survey.Consumption consumption) {
         for (WatchedGroup group : consumption.groups()) {
             Tags tags = Tags.of("group", group.name());
             constant(registry, "weft.group.members", tags, group.members());
+            consumption
+                    .counted(group)
+                    .flatMap(GroupLag::behind)
+                    .ifPresent(behind -> constant(
+                            registry,
+                            "weft.group.behind.seconds",
+                            tags,
+                            behind.age().toMillis() / 1000.0));
+            consumption
+                    .counted(group)
+                    .flatMap(GroupLag::trouble)
+                    .ifPresent(trouble -> constant(
+                            registry,
+                            "weft.group.trouble",
+                            tags.and("reason", trouble.reason().label()),
+                            1));
             Optional.ofNullable(consumption.lag(group)).ifPresent(lag -> {
                 constant(registry, "weft.group.lag", tags, lag.messages());
                 // A bound from positions alone, as during an upgrade, would raise alerts for groups that lost nothing.
@@ -144,11 +170,6 @@ public final class Metrics {
                 }
             });
         }
-        consumption.totals().topics().forEach((topic, total) -> {
-            registry.counter("weft.topic.messages", "topic", topic).increment((double) total.messages());
-            constant(registry, "weft.topic.inexact", Tags.of("topic", topic), total.exact() ? 0 : 1);
-        });
-        return registry.scrape();
     }
 
     /** All that a watcher with unchecked credentials may see. Empty unless this node waits for missing voters. */

@@ -9,7 +9,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.weft.client.GroupLag;
 import io.weft.client.Lag;
+import io.weft.client.Trouble;
 import io.weft.core.Node;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
@@ -73,15 +75,22 @@ public final class Site {
             List<String> topics,
             int members,
             @Nullable Long lag,
-            @Nullable Long lost) {
-        static GroupRow of(WatchedGroup group, @Nullable Lag lag, Principal watcher) {
+            @Nullable Long lost,
+            @Nullable Long behindMs,
+            @Nullable String why) {
+        static GroupRow of(WatchedGroup group, Optional<GroupLag> counted, Principal watcher) {
+            Lag lag = counted.flatMap(GroupLag::lag).orElse(null);
             return new GroupRow(
                     group.name(),
                     group.mode(),
                     group.topicsShownTo(watcher),
                     group.members(),
                     lag == null ? null : lag.messages(),
-                    lag == null ? null : lag.lost());
+                    lag == null ? null : lag.lost(),
+                    counted.flatMap(GroupLag::behind)
+                            .map(behind -> behind.age().toMillis())
+                            .orElse(null),
+                    counted.flatMap(GroupLag::trouble).map(Trouble::detail).orElse(null));
         }
     }
 
@@ -196,7 +205,7 @@ public final class Site {
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()
                                         .map(group ->
-                                                GroupRow.of(group, seen.join().lag(group), watcher))
+                                                GroupRow.of(group, seen.join().counted(group), watcher))
                                         .toList(),
                                 seen.join().totals())),
                         loop);

@@ -1,5 +1,6 @@
 package io.weft.node.watch;
 
+import io.weft.client.GroupLag;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.TopicTotal;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster how it is, only while somebody watches. It is used on its loop, and no future of it fails. */
@@ -46,7 +48,7 @@ final class Survey {
     private final Weft weft;
     private final CachedAnswer<Optional<Status.Report>> status;
     private final CachedAnswer<List<WatchedGroup>> groups;
-    private final LagSurvey lags;
+    private final LagSurvey<GroupLag> lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
     private final CachedAnswer<Optional<UnfitBrokers>> unfitBrokers;
@@ -58,12 +60,16 @@ final class Survey {
     record Totals(long atMs, Map<String, TopicTotal> topics) {}
 
     /** What one watcher may see. A group has no lag if it has committed nothing, or if that could not be counted in time. */
-    record Consumption(List<WatchedGroup> groups, Map<String, Lag> lags, Totals totals) {
+    record Consumption(List<WatchedGroup> groups, Map<String, GroupLag> lags, Totals totals) {
         static final Consumption NONE = new Consumption(List.of(), Map.of(), new Totals(0, Map.of()));
 
         @Nullable
         Lag lag(WatchedGroup group) {
-            return lags.get(group.name());
+            return counted(group).flatMap(GroupLag::lag).orElse(null);
+        }
+
+        Optional<GroupLag> counted(WatchedGroup group) {
+            return Optional.ofNullable(lags.get(group.name()));
         }
     }
 
@@ -76,8 +82,10 @@ final class Survey {
         unfitBrokers = new CachedAnswer<>(() -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS), Optional.empty());
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
-        lags = new LagSurvey(some ->
-                weft.groups().lagsAsync(some.stream().map(WatchedGroup::bare).toList(), false));
+        lags = new LagSurvey<>(some -> weft.groups()
+                .behindAsync(some.stream().map(WatchedGroup::bare).toList())
+                .thenApply(all ->
+                        all.stream().collect(Collectors.toMap(one -> one.group().name(), one -> one))));
         totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
@@ -100,7 +108,8 @@ final class Survey {
 
     CompletableFuture<Consumption> consumption(Principal watcher) {
         CompletableFuture<List<WatchedGroup>> described = groups.get();
-        CompletableFuture<Map<String, Lag>> counted = described.thenComposeAsync(all -> lags.get(all, watcher), loop);
+        CompletableFuture<Map<String, GroupLag>> counted =
+                described.thenComposeAsync(all -> lags.get(all, watcher), loop);
         // Totals wait while the log is read, which must not hold up the rest.
         CompletableFuture<Totals> topics = totals.get().completeOnTimeout(new Totals(0, Map.of()), 1, TimeUnit.SECONDS);
         return CompletableFuture.allOf(described, counted, topics)

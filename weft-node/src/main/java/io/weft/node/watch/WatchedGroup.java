@@ -3,6 +3,7 @@ package io.weft.node.watch;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.protocol.net.Principal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * What the page and the metrics keep of a group's description, which can take a MiB.
  *
- * @param bare has just enough to ask for its lag
+ * @param bare has just enough to ask for its lag, and to say why it is behind
  * @param readScope whose topics its lag counts, if it names none. Otherwise it is 0
  * @param mayBeWide whether its lag may take many lookups
  */
@@ -19,6 +20,7 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
     /** No pattern but {@code *} matches this. */
     private static final String UNKNOWN_TOPICS = "…";
 
+    private static final int KEPT_MEMBERS = 16;
     private static final int SHOWN_TOPICS = 16;
     private static final int BYTES_PER_NAME = 48;
     private static final int USUAL_LOOKUPS = 128;
@@ -26,12 +28,30 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
     static WatchedGroup of(GroupInfo group, long readScope) {
         OptionalLong position =
                 group.lag().stream().map(lag -> group.end() - lag).findAny();
-        GroupInfo bare =
-                new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
+        GroupInfo bare = new GroupInfo(
+                group.name(),
+                false,
+                List.of(),
+                0,
+                suspects(group),
+                position,
+                group.end(),
+                Map.of(),
+                0,
+                List.of(),
+                group.restarts());
         boolean mayBeWide = readScope != 0
                 || (group.sharedByKey() && group.topics().isEmpty())
                 || group.topics().size() + group.offsets().size() > USUAL_LOOKUPS;
         return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead(), readScope, mayBeWide);
+    }
+
+    /** Those with the lowest commits. An oldest unread message is seldom another's. */
+    private static List<GroupInfo.Member> suspects(GroupInfo group) {
+        return group.members().stream()
+                .sorted(Comparator.comparingLong(member -> member.position().orElse(Long.MAX_VALUE)))
+                .limit(KEPT_MEMBERS)
+                .toList();
     }
 
     String name() {

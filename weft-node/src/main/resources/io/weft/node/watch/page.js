@@ -16,6 +16,7 @@ function scaled(value, units) {
 const count = (value) => scaled(value, ['', 'k', 'M', 'G']);
 const bytes = (value) => scaled(value, [' B', ' kB', ' MB', ' GB', ' TB', ' PB']);
 const time = (ms) => scaled(ms, [' ms', ' s']);
+const age = (ms) => ms < 120e3 ? `${Math.floor(ms / 1000)} s` : ms < 7200e3 ? `${Math.floor(ms / 60e3)} min` : `${Math.floor(ms / 3600e3)} h`;
 
 const CHARTS = [
   {id: 'messages', format: count, least: 10, series: {ordered: 'a second'}},
@@ -149,6 +150,12 @@ function slowness({slowStages}) {
   return [...lines, ...slowStages.length > lines.length ? ['The table of nodes has more.'] : []].join('\n');
 }
 
+function lateness(groups) {
+  const late = groups.filter((group) => group.why);
+  const lines = late.slice(0, MOST_SLOW_LINES).map((group) => `Group ${group.name} ${group.why}.`);
+  return [...lines, ...late.length > lines.length ? ['The table of groups has more.'] : []].join('\n');
+}
+
 function draw(overview, points) {
   const {status, summary: {healthy, survives}, groups} = overview;
   const up = status.nodes.filter((node) => node.up).length;
@@ -158,6 +165,7 @@ function draw(overview, points) {
   else if (status.slowStages.length > 0) showState('warn', survives < status.faults ? 'degraded' : 'slow', slowness(status));
   else if (status.warnings.length > 0) showState('warn', 'degraded', `Node ${status.warnings[0].node}: ${status.warnings[0].detail}.`);
   else if (!healthy) showState('warn', 'degraded');
+  else if (groups.some((group) => group.why)) showState('warn', 'groups behind', lateness(groups));
   else showState('good', 'healthy');
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
@@ -174,6 +182,7 @@ function draw(overview, points) {
   fillTable('groups', groups.map((group) => [
     group.name, group.topics.join(', ') || (group.mode === 'offsets' ? '–' : 'all'), group.mode, group.members,
     group.lag?.toLocaleString('en') ?? NONE, group.lost?.toLocaleString('en') ?? NONE,
+    group.behindMs === null ? NONE : html('span', group.why ? 'badge warn' : '', age(group.behindMs)),
   ]));
 }
 

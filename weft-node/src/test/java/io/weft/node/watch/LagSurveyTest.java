@@ -20,7 +20,7 @@ class LagSurveyTest {
     void aSlowCountHidesNoOtherUsersLagAndIsShownOnceItComes() {
         WatchedGroup fleet = group("fleet", 7);
         List<WatchedGroup> groups = List.of(group("billing", 9), fleet);
-        LagSurvey survey = new LagSurvey(
+        LagSurvey<Lag> survey = new LagSurvey<>(
                 some -> some.contains(fleet) ? slow : CompletableFuture.completedFuture(Map.of("billing", LAG)));
 
         assertThat(survey.get(groups, Principal.TRUSTED).join()).containsOnlyKeys("billing");

@@ -66,9 +66,11 @@ public final class PresenceMessages {
     /**
      * @param members without clients of release 0.5, and members that have sent no heartbeat since their shard moved
      * @param skipped the positions that they pass over, in order
+     * @param restarts how many members have lately left, one after another, with the group's lowest position unmoved
      */
-    public record MemberReports(List<MemberReport> members, long[] skipped) {}
+    public record MemberReports(List<MemberReport> members, long[] skipped, int restarts) {}
 
+    /** {@code sinceProgressMs} is the time since it last moved a position, or else since it joined or its shard moved. */
     @Sized
-    public record MemberReport(long member, Presence presence) {}
+    public record MemberReport(long member, Presence presence, long sinceProgressMs) {}
 }

@@ -25,13 +25,15 @@ public final class LagMessages {
      * is the largest long, only what a trim there would delete counts as unread.
      *
      * @param withStates whether to send the states that were counted too. A node of release 0.5 sends none
+     * @param withOldest whether to seek each group's oldest unread message too. That needs format 6
      */
     @Tag(0x38BA331A)
     public record AskLags(
             List<String> groups,
             boolean byMember,
             long below,
-            @Added boolean withStates) implements Request<Lags> {
+            @Added boolean withStates,
+            @Added boolean withOldest) implements Request<Lags> {
         public int mostGroups() {
             return withStates ? MAX_STATES_ASKED : MAX_GROUPS_ASKED;
         }
@@ -47,7 +49,21 @@ public final class LagMessages {
     public record Lags(
             List<Lag> groups,
             @Added List<Loss> losses,
-            @Added List<NamedState> states) {}
+            @Added List<NamedState> states,
+            @Added List<Oldest> oldest) {}
+
+    /**
+     * The first of a group's own kept messages that it has neither committed nor skipped. It is left out if it was not found in time.
+     *
+     * @param position {@link #NOTHING_UNREAD} if there is none
+     * @param ageMs how long ago it was ordered
+     * @param exact false in the archive, where the position and its time may be those of an earlier message
+     * @param members one of these owns it, if any does
+     */
+    @Sized
+    public record Oldest(String group, long position, long ageMs, boolean exact, long[] members) {
+        public static final long NOTHING_UNREAD = -1;
+    }
 
     @Sized
     public record NamedState(String group, GroupState state) {}

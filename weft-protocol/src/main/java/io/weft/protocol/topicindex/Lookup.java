@@ -115,6 +115,11 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         return new Lookup(Kind.TIME, partition, null, timestampMs, from);
     }
 
+    /** The first kept message of some slots from a position on. In the archive, the place may be an earlier one. It needs format 6. */
+    public static Lookup firstInSlots(Slots slots, long from) {
+        return new Lookup(Kind.TIME, WHOLE_TOPIC, slots.equals(Slots.ALL) ? null : slots, Long.MIN_VALUE, from);
+    }
+
     /** The last record from which on there are at least so many bytes, or else the first that is kept. */
     public static Lookup keeping(int partition, long bytes) {
         return new Lookup(Kind.KEPT_BYTES, partition, null, bytes, 0);

@@ -115,7 +115,7 @@ class PoisonMessageTest {
 
         assertThat(app.positions()).isEqualTo(allBut(POISON));
         scene.cluster.await(app.reader.commitAsync());
-        assertThat(scene.cluster.await(groups.skippedAsync("g"))).isEmpty();
+        assertThat(scene.cluster.await(groups.describeAsync("g")).skipped()).isEmpty();
     }
 
     @Test
@@ -128,7 +128,7 @@ class PoisonMessageTest {
         App app = member(builder -> builder);
         scene.awaitEnd(app);
         assertThat(app.positions()).isEqualTo(allBut(POISON));
-        assertThat(scene.cluster.await(groups.skippedAsync("g"))).containsExactly(POISON);
+        assertThat(scene.cluster.await(groups.describeAsync("g")).skipped()).containsExactly(POISON);
 
         scene.cluster.await(app.close());
         scene.cluster.await(groups.resetAsync("g", 0));

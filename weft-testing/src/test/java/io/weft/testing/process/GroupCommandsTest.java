@@ -41,7 +41,12 @@ class GroupCommandsTest {
 
         weft.run("groups skip g 1").expect(0);
 
+        assertThat(weft.run("groups describe g --json").expect(0).out())
+                .containsPattern("\"behind_ms\":[1-9][0-9]*,\"oldest_unread\":0,")
+                .contains("\"skipped\":[1]");
         assertThat(weft.run("read --group g").expect(0).lines()).containsExactly("a", "c");
+        assertThat(weft.run("groups describe g --json").expect(0).out()).contains("\"behind_ms\":0,");
+        assertThat(weft.run("status --json").expect(0).out()).contains("\"groups_behind\":[]");
         assertThat(weft.run("groups skip g 0").expect(1).err()).contains("committed past 0");
     }
 

@@ -106,6 +106,14 @@ final class Account {
                 .findFirst();
     }
 
+    void checkOldest(long position, long committed) {
+        Sent sent = ledger.messages.get(position);
+        if (position < committed || (sent != null && !wants.test(sent))) {
+            throw violation(
+                    "stands at %d, and is shown to wait at %d, where the log has %s", committed, position, sent);
+        }
+    }
+
     void mayMiss(long position) {
         mayBeSkipped.add(position);
     }
@@ -142,7 +150,7 @@ final class Account {
     /** Call it when the reader has reached the end, and the ledger is settled. */
     void check() {
         if (path == Path.NAMED_TOPICS) {
-            states.findStale().ifPresent(stale -> {
+            states.findStale(mayBeSkipped).ifPresent(stale -> {
                 throw violation("%s", stale);
             });
         }

@@ -1,6 +1,8 @@
 package io.weft.testing.product;
 
+import io.weft.client.Behind;
 import io.weft.client.GroupInfo;
+import io.weft.client.GroupLag;
 import io.weft.client.Groups;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,23 @@ final class GroupOperator {
                     account.onSkipped(position);
                 }
             });
+        });
+    }
+
+    /** What is shown as a group's oldest unread message is one of its own, and not below its commit. Clocks step, so ages are not checked. */
+    void look() {
+        describeAny().ifPresent(group -> {
+            List<GroupLag> found = new ArrayList<>();
+            operator.command(
+                    "look at " + group.name(),
+                    () -> groups().behindAsync(List.of(group)).thenAccept(found::addAll));
+            found.stream()
+                    .flatMap(counted -> counted.behind().stream())
+                    .filter(Behind::exact)
+                    .flatMapToLong(behind -> behind.position().stream())
+                    .forEach(position -> audience.groups
+                            .get(group.name())
+                            .checkOldest(position, group.position().orElse(0)));
         });
     }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The table that a program builds from what one reader or group hands it, through all its restarts. In a compacted topic it ends on each
@@ -43,12 +44,15 @@ final class KeyStates {
     }
 
     /** Call it when the reader has reached the end, and the ledger is settled. */
-    Optional<String> findStale() {
+    Optional<String> findStale(Set<Long> skipped) {
         for (Held held : table.values()) {
             Sent value = ledger.messages.get(held.position);
             List<Sent> history = ledger.ofKey(value.topic(), value.key());
             Sent last = history.get(history.size() - 1);
-            if (!value.isTombstone() && last.position() > held.position && !mayLack(last, held)) {
+            if (!value.isTombstone()
+                    && last.position() > held.position
+                    && !skipped.contains(last.position())
+                    && !mayLack(last, held)) {
                 return Optional.of("ends untold on %s, got at %d ms, where the last is %s. Its removals: %s"
                         .formatted(value, held.gotNs / 1_000_000, last, ledger.removalsOf(last, Path.NAMED_TOPICS)));
             }

@@ -110,6 +110,7 @@ public final class ProductSimulation {
                         backups::begin,
                         groups::evict,
                         groups::skip,
+                        groups::look,
                         audience::addAny)
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);

@@ -35,6 +35,7 @@ final class MetricsTable {
     private static final Map<String, Family> ONLY_AFTER_FAULTS = Map.of(
             "weft.cluster.slow.stage.seconds",
                     new Family("weft_cluster_slow_stage_seconds", "gauge", "`node`, `stage`"),
+            "weft.group.trouble", new Family("weft_group_trouble", "gauge", "`group`, `reason`"),
             "weft.cluster.warning", new Family("weft_cluster_warning", "gauge", "`kind`, `node`"),
             "weft.tls.certificate.end.seconds", new Family("weft_tls_certificate_end_seconds", "gauge", ""),
             "weft.store.replica.changes", new Family("weft_store_replica_changes_total", "counter", "`to`"));

@@ -424,9 +424,7 @@ class LateCopiesTest {
                         .map(Topic::version)
                         .toList()));
         o.await(o.admin.transactions().list()).forEach(open -> seen.add(open.id()));
-        o.await(o.groups.listAsync())
-                .forEach(group -> seen.add(
-                        List.of(o.await(o.groups.describeAsync(group)), o.await(o.groups.skippedAsync(group)))));
+        o.await(o.groups.listAsync()).forEach(group -> seen.add(o.await(o.groups.describeAsync(group))));
         return seen;
     }
 

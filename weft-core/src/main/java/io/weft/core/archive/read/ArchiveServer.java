@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Counter;
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.Manifest;
 import io.weft.core.archive.RelayedReads;
+import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -113,6 +114,28 @@ public final class ArchiveServer implements ArchivedCounts {
     @Override
     public CompletableFuture<List<Long>> slotEnds(Sought sought) {
         return onLoop(sources -> new PlaceSearch(sources, sought).slotEnds());
+    }
+
+    /** When a message that only the archive has was ordered. The topic is empty if it is not known. */
+    public CompletableFuture<Optional<Long>> orderedAtMs(String topic, long position) {
+        return onLoop(sources -> new FileSearch<OrderTimes>(
+                        sources.loop(),
+                        (from, most) -> topic.isEmpty()
+                                        || position
+                                                >= ArchiveBounds.logStart(
+                                                        sources.cluster().view())
+                                ? sources.manifest().logFiles(from, List.of(), most)
+                                : sources.manifest().files(from, List.of(topic), most),
+                        file -> timesOf(sources, file),
+                        times -> true)
+                .between(position, position + 1)
+                .thenApply(found -> found.map(times -> times.wallMsNear(position))));
+    }
+
+    private static CompletableFuture<Optional<OrderTimes>> timesOf(ArchiveSources sources, ArchiveFile file) {
+        return sources.pages()
+                .times(file)
+                .thenApply(times -> Optional.of(times).filter(some -> some.wallMs().length > 0));
     }
 
     private <T> CompletableFuture<T> onLoop(Function<ArchiveSources, CompletableFuture<T>> work) {
@@ -329,9 +352,7 @@ public final class ArchiveServer implements ArchivedCounts {
         return new FileSearch<OrderTimes>(
                         sources.loop(),
                         files,
-                        file -> sources.pages()
-                                .times(file)
-                                .thenApply(times -> Optional.of(times).filter(some -> some.wallMs().length > 0)),
+                        file -> timesOf(sources, file),
                         times -> times.positionAt(wallMs).isPresent())
                 .between(from, to)
                 .thenApply(found -> Math.min(
