@@ -7,6 +7,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,6 @@ import org.jspecify.annotations.Nullable;
  * cut off welcomes nobody, so this never ends a connection to one.
  */
 final class SilenceWatch extends Vigil implements Receiver {
-    private static final int PATIENCE_TICKS = 4;
-    private static final int LONGEST_PAUSE_TICKS = 8 * PATIENCE_TICKS;
-    /** A node that has just woken may welcome the rival first. */
-    private static final int GRACE_TICKS = 3;
-
     private static final int NEVER = Integer.MAX_VALUE;
 
     private final NettyLoop loop;
@@ -39,7 +35,7 @@ final class SilenceWatch extends Vigil implements Receiver {
         this.loop = loop;
         this.endpoint = endpoint;
         this.connection = connection;
-        this.patienceTicks = PATIENCE_TICKS + (int) Math.min(LONGEST_PAUSE_TICKS, greetingNs / 2 / Pace.TICK_NS);
+        this.patienceTicks = ticksOf(Times.CALL_NS + Math.min(Times.REQUEST_NS, greetingNs / 2));
     }
 
     @Override
@@ -80,21 +76,25 @@ final class SilenceWatch extends Vigil implements Receiver {
         dropRival();
     }
 
-    /** The connection gets as long again as the rival took, since they share a link that may be slow. */
+    /** The connection gets as long again as the rival took, since they share a link that may be slow. A node that has just woken may also welcome the rival first. */
     @Override
     public void onWelcome(History history) {
-        deadTick = silentTicks + (silentTicks - dialTick) + GRACE_TICKS;
+        deadTick = silentTicks + (silentTicks - dialTick) + ticksOf(Times.SHORT_CALL_NS) + 1;
         dropRival();
     }
 
     @Override
     public void onClose(Failure cause) {
         rival = null;
-        dialTick = silentTicks + Math.min(silentTicks, LONGEST_PAUSE_TICKS);
+        dialTick = silentTicks + Math.min(silentTicks, ticksOf(Times.REQUEST_NS));
     }
 
     @Override
     public void onFrame(FrameType type, ByteBuf body) {}
+
+    private static int ticksOf(long ns) {
+        return (int) (ns / Pace.TICK_NS);
+    }
 
     private void restart() {
         silentTicks = 0;
