@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * further ahead are fetched only while there is memory to spare.
  */
 public final class Assembler implements ChunkSource {
+    /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
+    static final int FIRST_BYTES = 128 << 10;
+
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WINDOW_OVERHEAD_BYTES = 1024;
     private static final int SMALL_WINDOW_BYTES = 256 << 10;
@@ -114,6 +117,26 @@ public final class Assembler implements ChunkSource {
         this.entries =
                 new EntryFollower(workers.get(0), from, to, filter, bufferBytes / 16, cutting::request, this::shun);
         this.ticker = loop.every(TICK_NS, this::tick);
+    }
+
+    /** For a feed server's head. It lives on the loop of the first of the workers, and asks for pushes if it has no end. */
+    public static Assembler following(
+            List<ReadContext> workers, long from, long to, Filter filter, int bufferBytes, Listener listener) {
+        return new Assembler(
+                workers,
+                from,
+                to,
+                filter.isAll() ? null : filter,
+                FIRST_BYTES,
+                bufferBytes,
+                () -> bufferBytes / 2,
+                () -> to == Long.MAX_VALUE,
+                listener);
+    }
+
+    /** Whether it waits for replicas, and not just for the index. */
+    public boolean isFetching() {
+        return !pending.isEmpty();
     }
 
     @Override

@@ -26,9 +26,6 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private static final int REPLAN_WATCHES = 7;
 
-    /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
-    private static final int FIRST_BYTES = 128 << 10;
-
     private static final long NOWHERE = Long.MAX_VALUE;
 
     private final ReadLoop home;
@@ -127,7 +124,6 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         }
         interest.count(chunk);
         int bytes = chunk.bytes();
-        home.onFetched(bytes);
         heldBytes.addAndGet(bytes);
         chunk.afterRelease(() -> heldBytes.addAndGet(-bytes));
         listener.onChunk(chunk);
@@ -244,7 +240,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         nextPosition,
                         to,
                         filter.isAll() ? null : filter,
-                        FIRST_BYTES,
+                        Assembler.FIRST_BYTES,
                         wish.bufferBytes,
                         wish.pushedBytes,
                         () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),

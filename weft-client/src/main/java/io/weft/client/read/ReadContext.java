@@ -44,8 +44,12 @@ public final class ReadContext {
 
     /** A context that tries its index servers from the first on, where others begin at random. */
     public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers) {
-        ReadContext context =
-                new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20));
+        return ranked(loop, indexServers, indexServers);
+    }
+
+    /** The same for readers that ask the brokers to push. */
+    public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers, Supplier<List<String>> brokers) {
+        ReadContext context = new ReadContext(loop, brokers, () -> loop.random().nextInt(1 << 20));
         context.rank(indexServers);
         return context;
     }
@@ -57,6 +61,11 @@ public final class ReadContext {
     /** Has the readers that are opened from now on draw on a share of a node's memory. */
     public void drawOn(MemoryShare share) {
         memory = share;
+    }
+
+    /** Has replicas serve all that it fetches from now on outside their background budget. Call it on the loop. */
+    public void fetchUnpaced() {
+        fetcher().unpaced();
     }
 
     MemoryShare memory() {

@@ -27,9 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,7 @@ public final class ReadLoop {
     private final Set<Consumer<Failure>> closeListeners = new LinkedHashSet<>();
 
     /** One for each use of relays. All loops have the same tails, and each its own fanouts. */
-    private List<SharedTail> tails;
+    private final List<SharedTail> tails;
 
     private final List<Fanout> fanouts;
     private final TopicIndexClient topicIndex;
@@ -64,7 +62,6 @@ public final class ReadLoop {
     private volatile boolean sharing = true;
     private volatile String rack = "";
     private volatile String node = "";
-    private IntConsumer fetched = bytes -> {};
     private long refreshedNs;
     private long nextBeatNs;
     private boolean loadsKeys;
@@ -116,27 +113,12 @@ public final class ReadLoop {
         ReadLoop home = of(List.of(new ClientContext(loop, List.of(address), new Binding(History.NONE))))
                 .get(0);
         home.context.drawOn(share);
-        home.followIndexAt(() -> Stream.concat(Stream.of(address), home.indexServers().stream())
+        home.context.rank(() -> Stream.concat(Stream.of(address), home.indexServers().stream())
                 .distinct()
                 .toList());
         home.locate("", address);
         home.refreshedNs -= REFRESH_NS;
         return home;
-    }
-
-    /** Has its readers use only these index servers, from the first on. Call it before any is opened. */
-    public void followIndexAt(Supplier<List<String>> ranked) {
-        context.rank(ranked);
-    }
-
-    /** Has its readers join the tail of another loop. Call it before any is opened. */
-    public void shareTailWith(ReadLoop other) {
-        tails = other.tails;
-    }
-
-    /** How many readers, on all the loops that share its tail, could join that. */
-    public int readersWithoutEnd(RelayUse relays) {
-        return tails.get(relays.ordinal()).candidates();
     }
 
     public BoundLoop loop() {
@@ -167,7 +149,7 @@ public final class ReadLoop {
 
     /** Has replicas serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
     public void fetchUnpaced() {
-        context.fetcher().unpaced();
+        context.fetchUnpaced();
     }
 
     boolean loadsKeys() {
@@ -257,15 +239,6 @@ public final class ReadLoop {
     public void locate(String inRack, String inNode) {
         rack = inRack;
         node = inNode;
-    }
-
-    /** Tells a counter, on the loop, of the bytes that its sources bring. */
-    public void countFetched(IntConsumer counter) {
-        fetched = counter;
-    }
-
-    void onFetched(int bytes) {
-        fetched.accept(bytes);
     }
 
     /** How long a member should wait for its next heartbeat, at most a period. Those of one loop fall together, and so share packets. */

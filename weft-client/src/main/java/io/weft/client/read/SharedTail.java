@@ -43,7 +43,7 @@ final class SharedTail implements ChunkSource.Listener {
     private Loop.@Nullable Timer ticker;
     private volatile Filter filter = Filter.ALL;
 
-    /** The sum of the members' {@link #size}s. */
+    /** The sum of the members' {@link Filter#size}s. */
     private volatile long wantedSize;
 
     private volatile long pushedBytes;
@@ -64,23 +64,18 @@ final class SharedTail implements ChunkSource.Listener {
         this.reopening = new OncePerTurn(loop, this::reopen);
     }
 
-    /** Counts the readers that could join. Any thread may call it, and the next four. */
+    /** Counts the readers that could join. Any thread may call it, and the next three. */
     void count(int change) {
         candidates.addAndGet(change);
-    }
-
-    int candidates() {
-        return candidates.get();
     }
 
     boolean hasCompany() {
         return candidates.get() > 1;
     }
 
-    /** A filter passes each of its topics in each of its slots, so a wider one may pass far more than its members want. */
     boolean suits(Filter candidate) {
         long wanted = wantedSize;
-        return wanted == 0 || 2 * size(filter.or(candidate)) <= 3 * (wanted + size(candidate));
+        return wanted == 0 || filter.widensWellTo(candidate, wanted);
     }
 
     boolean isMoving() {
@@ -110,7 +105,7 @@ final class SharedTail implements ChunkSource.Listener {
                 read(wider);
             }
             members.put(member, fanout);
-            wantedSize += size(member.wish().filter());
+            wantedSize += member.wish().filter().size();
             fanouts.merge(fanout, 1, Integer::sum);
             long admitted = position;
             fanout.loop().execute(() -> fanout.admit(stay, admitted));
@@ -124,7 +119,7 @@ final class SharedTail implements ChunkSource.Listener {
             Fanout fanout = members.remove(member);
             if (fanout != null) {
                 fanouts.computeIfPresent(fanout, (same, count) -> count == 1 ? null : count - 1);
-                wantedSize -= size(member.wish().filter());
+                wantedSize -= member.wish().filter().size();
                 shrunk = true;
                 stopIfEmpty();
             }
@@ -196,11 +191,6 @@ final class SharedTail implements ChunkSource.Listener {
                 read(needed);
             }
         }
-    }
-
-    private static long size(Filter of) {
-        return (long) (of.topics().isEmpty() ? Filter.MAX_TOPICS : of.topics().size())
-                * of.slots().size();
     }
 
     /** What is pushed while the order stalls must not have to be fetched again. A node has set no memory aside for that. */

@@ -64,7 +64,6 @@ public final class Subscription implements ChunkSource.Listener {
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
     private long movingNs;
-    private boolean progressed;
     private boolean probing;
     private boolean counted;
     private boolean joined;
@@ -136,18 +135,6 @@ public final class Subscription implements ChunkSource.Listener {
         if (nextPosition >= to) {
             stop();
         }
-    }
-
-    @Override
-    public void onProgress() {
-        progressed = true;
-    }
-
-    /** On its loop: whether bytes of its next chunk have been on their way since the last call. */
-    public boolean takeProgress() {
-        boolean taken = progressed;
-        progressed = false;
-        return taken;
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.weft.core.relay;
 
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -16,7 +15,6 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.quota.Throttle;
@@ -29,10 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The readers' sessions on one loop of a feed server. For each pull it asks the cache, or its subscription, for what comes next, filters that
- * by the reader's wishes and rights, and sends it. The frames of a pull cover its range in order and without gaps.
+ * The readers' sessions on one loop of a feed server. For each pull it asks the head for what comes next, filters that
+ * by the reader's wishes and rights, and sends it. Pulls do the first two in {@link Cohorts}. The frames of a pull cover its range in order and without gaps.
  *
  * <p>A pull with no credit or quota, or on a connection that is not writable, holds no bytes here and makes no demand. When the
  * connection drains, the pull that has waited longest goes first. Nor does a pull hold bytes while it waits for room for a large
@@ -42,39 +41,32 @@ import java.util.function.Consumer;
  * next heartbeat brings at the latest.
  */
 final class FeedLane {
-    private final Loop loop;
+    /** The heap that a pull may take besides its filter, with the first entries of a gathering of its own. */
+    private static final int FILTERED_PULL_BYTES = 24 << 10;
 
-    private final Consumer<PieceRequest> caches;
-    private final Subscriptions subscriptions;
+    /** A pull that is cancelled at once must not have begun to read, since replicas would keep its filter for a minute. */
+    private static final long SETTLE_NS = FeedMessages.HEARTBEAT_NS / 50;
+
+    private final Loop loop;
+    private final Cohorts cohorts;
     private final MemoryShare filters;
     private final Throttle quotas;
     private final Counter sentBytes;
-    private final Selector selector;
     private long turns;
 
-    /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(
-            Cluster cluster,
-            Consumer<PieceRequest> caches,
-            Subscriptions subscriptions,
-            MemoryShare filters,
-            Throttle quotas,
-            Counter sentBytes) {
+    FeedLane(Loop loop, Head head, MemoryShare filters, Throttle quotas, Counter sentBytes) {
+        this.loop = loop;
+        this.cohorts = new Cohorts(loop, head);
         this.quotas = quotas;
         this.filters = filters;
-        this.loop = cluster.loop();
-
-        this.caches = caches;
-        this.subscriptions = subscriptions;
         this.sentBytes = sentBytes;
-        this.selector = new Selector(loop.allocator());
     }
 
     Routes routes() {
         return new Routes()
                 .limitMessages(Filter.MAX_MESSAGE_BYTES)
-                .onNotice(OpenPull.class, (session, open) -> open(session, open, false))
-                .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull(), true))
+                .onNotice(OpenPull.class, this::open)
+                .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull()))
                 .onNotice(OpenScopedPull.class, this::openScoped)
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))
                 .onNotice(CancelPull.class, (session, cancel) -> with(session, cancel.pull(), Served::close))
@@ -91,7 +83,7 @@ final class FeedLane {
     /** The refusal passes, since it may be this node that has missed a change of rights. If not, the member's group ends it. */
     private void openScoped(Session session, OpenScopedPull scoped) {
         if (session.connection().principal().readScope() == scoped.readScope()) {
-            open(session, scoped.pull(), scoped.standing());
+            open(session, scoped.pull());
         } else {
             Failure refusal =
                     new Failure(Failure.Code.UNAVAILABLE, "this reader has other rights here than in its group");
@@ -99,27 +91,31 @@ final class FeedLane {
         }
     }
 
-    private void open(Session session, OpenPull open, boolean standing) {
+    private void open(Session session, OpenPull open) {
         Peer peer = peer(session);
         MalformedException.require(open.from() >= 0 && open.from() < open.to(), "a pull of no positions");
         MalformedException.require(!peer.pulls.containsKey(open.pull()), "a pull that is open already");
-        Served pull = new Served(session, open, standing);
-        Failure denial = open.filter().denialFor(session.connection().principal());
-        if (denial != null) {
-            pull.fail(denial);
+        Failure refusal = open.filter().denialFor(session.connection().principal());
+        if (refusal == null && peer.pulls.size() >= FeedMessages.MAX_PULLS) {
+            refusal = new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection");
+        } else if (refusal == null && !filters.tryTake(memoryBytes(open))) {
+            refusal = filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics");
+        }
+        if (refusal != null) {
+            session.tell(new PullFailed(open.pull(), refusal));
             return;
         }
-        if (peer.pulls.size() >= FeedMessages.MAX_PULLS) {
-            pull.fail(new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection"));
-            return;
-        }
-        if (!filters.tryTake(pull.memoryBytes)) {
-            pull.fail(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics"));
-            return;
-        }
+        Served pull = new Served(session, open);
         peer.pulls.put(open.pull(), pull);
         keepBeating(session, peer);
-        pull.pump();
+        pull.settling = loop.schedule(open.filter().isAll() ? 0 : SETTLE_NS, () -> {
+            pull.settling = null;
+            pull.pump();
+        });
+    }
+
+    private static long memoryBytes(OpenPull open) {
+        return open.filter().memoryBytes() + (open.filter().isAll() ? 0 : FILTERED_PULL_BYTES);
     }
 
     private void keepBeating(Session session, Peer peer) {
@@ -166,15 +162,13 @@ final class FeedLane {
     }
 
     /** One open pull. */
-    private final class Served {
+    private final class Served implements Cohorts.Member {
         private final Session session;
         private final String user;
         private final Throttle.Waiter waiter;
         private final OpenPull open;
-        private final PieceSource source;
-        private final long memoryBytes;
-        private final boolean whole;
-
+        private final Part part;
+        private Loop.@Nullable Timer settling;
         private Reservation room = Reservation.NONE;
         private long position;
         private long sentPosition;
@@ -191,17 +185,12 @@ final class FeedLane {
 
         private boolean demanding;
 
-        Served(Session session, OpenPull open, boolean standing) {
+        Served(Session session, OpenPull open) {
             this.session = session;
             this.user = session.connection().principal().name();
             this.waiter = Throttle.waiter(session.connection(), this::pump);
             this.open = open;
-            this.whole =
-                    open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
-            boolean gathered = standing && !open.filter().isAll();
-            this.source = gathered ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
-            this.memoryBytes = open.filter().memoryBytes() + (gathered ? Subscriptions.OVERHEAD_BYTES : 0);
-
+            this.part = cohorts.open(open.filter());
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
@@ -214,7 +203,12 @@ final class FeedLane {
 
         void pump() {
             Peer peer = peer(session);
-            if (demanding || creditBytes <= 0 || !room.isGranted() || !isOpen() || peer.blocked.contains(this)) {
+            if (demanding
+                    || settling != null
+                    || creditBytes <= 0
+                    || !room.isGranted()
+                    || !isOpen()
+                    || peer.blocked.contains(this)) {
                 return;
             }
             if (!maySend()) {
@@ -227,17 +221,41 @@ final class FeedLane {
             }
             demanding = true;
             reserve(missedBytes);
-            source.read(new PieceRequest(position, open.to(), this::onPieces, this::fail, this::onProgress));
+            cohorts.read(part, position, open.to(), this);
         }
 
-        void fail(Failure failure) {
+        @Override
+        public void onFailure(Failure failure) {
+            if (endDemand()) {
+                fail(failure);
+            }
+        }
+
+        private void fail(Failure failure) {
             session.tell(new PullFailed(open.pull(), failure));
             close();
         }
 
+        /** Returns whether the pull is still open. */
+        private boolean endDemand() {
+            demanding = false;
+            if (!isOpen()) {
+                free();
+            }
+            return isOpen();
+        }
+
+        private void free() {
+            cohorts.close(part);
+            filters.giveBack(memoryBytes(open));
+        }
+
         void close() {
-            if (peer(session).pulls.remove(open.pull(), this)) {
-                source.close(() -> filters.giveBack(memoryBytes));
+            if (peer(session).pulls.remove(open.pull(), this) && !demanding) {
+                free();
+            }
+            if (settling != null) {
+                settling.cancel();
             }
             peer(session).blocked.remove(this);
             quotas.leave(user, waiter);
@@ -273,7 +291,8 @@ final class FeedLane {
         }
 
         /** Otherwise the reader would take this server's thin link for a stall. */
-        private void onProgress() {
+        @Override
+        public void onProgress() {
             Peer peer = peer(session);
             if (peer.waitingBeat != peer.beats) {
                 peer.waitingBeat = peer.beats;
@@ -281,24 +300,27 @@ final class FeedLane {
             }
         }
 
-        private void onPieces(List<Piece> pieces) {
-            demanding = false;
+        @Override
+        public void onAnswer(Cohorts.Answer answer) {
+            if (!endDemand()) {
+                return;
+            }
             boolean hasTurn = reservedBytes > 0 || quotas.spareBytes(user) > 0;
             reserve(0);
             turnBytes = hasTurn ? quotas.turnBytes(user) : 0;
-            missedBytes =
-                    hasTurn || pieces.isEmpty() ? 0 : pieces.get(0).items().readableBytes();
-            if (pieces.isEmpty() && isOpen()) {
-                sendRange();
-            }
-            for (Piece piece : pieces) {
-                if (!isOpen() || piece.first() != position || creditBytes <= 0 || turnBytes <= 0 || !maySend()) {
-                    piece.release();
-                } else if (whole && piece.items().readableBytes() <= turnBytes) {
-                    send(piece);
-                } else {
-                    sendSelected(piece);
+            missedBytes = 0;
+            try {
+                if (answer.end() == position) {
+                    sendRange();
+                } else if (!hasTurn) {
+                    missedBytes = select(answer).items().readableBytes();
                 }
+                boolean hasRoom = true;
+                while (hasRoom && position < answer.end() && creditBytes > 0 && turnBytes > 0 && maySend()) {
+                    hasRoom = send(select(answer));
+                }
+            } catch (IOException e) {
+                fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));
             }
             if (room.isGranted()) {
                 releaseRoom();
@@ -309,30 +331,25 @@ final class FeedLane {
             pump();
         }
 
-        private void sendSelected(Piece piece) {
-            try {
-                send(selector.select(
-                        piece, open.filter(), session.connection().principal(), Math.min(creditBytes, turnBytes)));
-            } catch (IOException e) {
-                fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));
-            }
-            piece.release();
+        private Piece select(Cohorts.Answer answer) throws IOException {
+            return answer.select(position, session.connection().principal(), Math.min(creditBytes, turnBytes));
         }
 
-        private void send(Piece piece) {
-            if (!hasRoomFor(piece.items().readableBytes())) {
-                piece.release();
-                return;
+        /** Returns false if it must wait for room. */
+        private boolean send(Piece piece) {
+            int bytes = piece.items().readableBytes();
+            if (!hasRoomFor(bytes)) {
+                return false;
             }
             position = piece.end();
-            if (piece.count() == 0 && position < open.to()) {
-                piece.release();
-            } else {
-                session.connection().send(header(piece.count(), piece.items().readableBytes()), piece.items());
+            if (piece.count() > 0 || position == open.to()) {
+                session.connection()
+                        .send(header(piece.count(), bytes), piece.items().retainedSlice());
                 session.connection().releaseWhenSent(room);
                 room = Reservation.NONE;
                 lastTurn = ++turns;
             }
+            return true;
         }
 
         private void sendRange() {

@@ -89,6 +89,14 @@ record FeedServers(ClusterView view, int copies) {
         return above.isEmpty() ? null : above.get((above.size() - 1) / FAN_OUT);
     }
 
+    /** Those that may be writing, and so pushing. */
+    List<String> brokers() {
+        return view.members().values().stream()
+                .filter(member -> member.up() && member.has(Role.BROKER))
+                .map(Member::address)
+                .toList();
+    }
+
     private List<String> addresses(Role role) {
         return serving(role).map(Member::address).toList();
     }

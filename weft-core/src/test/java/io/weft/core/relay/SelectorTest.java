@@ -31,8 +31,7 @@ class SelectorTest {
     void aChecksumThatThePublisherGotWrongIsCorrected() throws IOException {
         ByteBuf forged = batch(50, Compression.NONE).setByte(IN_FIRST_VALUE, 7);
 
-        ByteBuf items = selector.select(piece(forged), WANTED, Principal.TRUSTED, Long.MAX_VALUE)
-                .items();
+        ByteBuf items = select(block(forged)).items();
 
         BatchReader selection = new BatchReader().wrap(items, Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, 0));
         assertThat(selection.messages()).isEqualTo(1);
@@ -42,18 +41,17 @@ class SelectorTest {
 
     @Test
     void aMessageThatChangedInTheCacheIsNotCorrected() {
-        Piece piece = piece(batch(50, Compression.NONE));
-        piece.items().setByte(Chunks.ITEM_HEADER_BYTES + IN_FIRST_VALUE, 7);
+        Block block = block(batch(50, Compression.NONE));
+        block.items.setByte(Chunks.ITEM_HEADER_BYTES + IN_FIRST_VALUE, 7);
 
-        assertThatThrownBy(() -> selector.select(piece, WANTED, Principal.TRUSTED, Long.MAX_VALUE))
-                .hasMessageContaining("has changed in this node's memory");
+        assertThatThrownBy(() -> select(block)).hasMessageContaining("has changed in this node's memory");
     }
 
     @Test
     void batchesThatExpandAreCoveredAFewAtATime() throws IOException {
         ByteBuf small = batch(600_000, Compression.LZ4);
 
-        Piece selected = selector.select(piece(small, small, small, small), WANTED, Principal.TRUSTED, Long.MAX_VALUE);
+        Piece selected = select(block(small, small, small, small));
 
         assertThat(selected.count()).isEqualTo(2);
         assertThat(selected.end()).isEqualTo(4);
@@ -67,13 +65,18 @@ class SelectorTest {
         return builder.finish(compression);
     }
 
-    private static Piece piece(ByteBuf... batches) {
+    private Piece select(Block block) throws IOException {
+        return selector.select(
+                List.of(block), 0, Long.MAX_VALUE, WANTED, Principal.TRUSTED, Selector.enoughFor(Long.MAX_VALUE));
+    }
+
+    private static Block block(ByteBuf... batches) {
         ByteBuf items = Unpooled.buffer();
         for (int i = 0; i < batches.length; i++) {
             int length = batches[i].readableBytes();
             Chunks.writeItemHeader(items, 2L * i, length, new Records().crc(batches[i], 0, length));
             items.writeBytes(batches[i], 0, length);
         }
-        return new Piece(0, 2L * batches.length, batches.length, items);
+        return new Block(0, 2L * batches.length, batches.length, items, new BatchReader());
     }
 }

@@ -3,7 +3,6 @@ package io.weft.protocol.feed;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.batch.Batches;
 
 /**
  * The layout of a {@code CHUNK} frame, which holds all of a pull's messages in a range of positions.
@@ -61,11 +60,6 @@ public final class Chunks {
 
     public static int batchCrc(ByteBuf bytes, int item) {
         return bytes.getInt(item + 12) ^ mix(position(bytes, item));
-    }
-
-    /** The position after an item that holds a whole batch. */
-    public static long endPosition(ByteBuf bytes, int item) {
-        return position(bytes, item) + Batches.messages(bytes, item + ITEM_HEADER_BYTES);
     }
 
     public static int nextItem(ByteBuf bytes, int item) {

@@ -80,6 +80,27 @@ public record Filter(
         return new Filter(any ? List.of() : both, slots.with(other.slots));
     }
 
+    /** Whether it passes all that another does, if neither names partitions. */
+    public boolean covers(Filter other) {
+        return slots.with(other.slots).equals(slots)
+                && (topics.isEmpty()
+                        || (!other.topics.isEmpty() && other.topics.stream().allMatch(this::wants)));
+    }
+
+    /** How many pairs of a topic and a slot it passes. All topics count as the most that can be named. */
+    public long size() {
+        return (long) (topics.isEmpty() ? MAX_TOPICS : topics.size()) * slots.size();
+    }
+
+    /**
+     * A filter passes each of its topics in each of its slots, so a wider one may pass far more than its readers want.
+     *
+     * @param wantedSize the sum of the sizes of those that it stands for
+     */
+    public boolean widensWellTo(Filter other, long wantedSize) {
+        return 2 * or(other).size() <= 3 * (wantedSize + other.size());
+    }
+
     public boolean wants(String topic) {
         return topics.isEmpty() || Collections.binarySearch(topics, topic) >= 0;
     }

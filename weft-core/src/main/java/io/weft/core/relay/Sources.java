@@ -1,0 +1,157 @@
+package io.weft.core.relay;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.weft.client.read.Assembler;
+import io.weft.client.read.ChunkSource;
+import io.weft.client.read.Pull;
+import io.weft.client.read.ReadChunk;
+import io.weft.client.read.ReadContext;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Tree;
+import io.weft.protocol.feed.FeedMessages;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Where a head gets its messages: from the brokers, or the whole log from a relay above it. It lives on the head's loop. */
+final class Sources {
+    private static final int SPARE_INDEX_SERVERS = 2;
+
+    /** A position is old once it is so many heartbeats behind, which is longer than a move to another server takes. */
+    private static final int OLD_BEATS = 30;
+
+    private final Cluster cluster;
+    private final int copies;
+    private final MemoryShare memory;
+    private final Counter pulledBytes;
+
+    /** Replicas pace only the fetches of the second. The first context of each is on the head's loop. */
+    private final List<ReadContext> forRecent = new ArrayList<>();
+
+    private final List<ReadContext> forOld = new ArrayList<>();
+    private long recentPosition;
+    private long nextQuestionNs;
+
+    /** The loops of {@code workers} fetch and check for it, and the first is its own. */
+    Sources(List<Cluster> workers, int copies, MemoryShare memory, Counter pulledBytes) {
+        this.cluster = workers.get(0);
+        this.copies = copies;
+        this.memory = memory;
+        this.pulledBytes = pulledBytes;
+        this.nextQuestionNs = cluster.loop().nowNs();
+        for (Cluster worker : workers) {
+            ReadContext unpaced = contextOf(worker);
+            worker.loop().execute(unpaced::fetchUnpaced);
+            forRecent.add(unpaced);
+            forOld.add(contextOf(worker));
+        }
+    }
+
+    MemoryShare memory() {
+        return memory;
+    }
+
+    /** The log's, as far as this node knows. */
+    long start() {
+        return cluster.view().start();
+    }
+
+    /** How far one source may reach. */
+    long endOfRange(Filter filter, long from) {
+        return filter.isAll() && servers().peers(cluster.self()).size() > 1
+                ? (FeedServers.blockOf(from) + 1) * FeedServers.BLOCK_POSITIONS
+                : Long.MAX_VALUE;
+    }
+
+    /** {@code direct} rules out relays. None is asked for what a recovery may have given up, since it may not have heard of that yet. */
+    ChunkSource open(
+            Filter filter, long from, long to, int bufferBytes, boolean direct, ChunkSource.Listener listener) {
+        FeedServers servers = servers();
+        ReadContext own = forRecent.get(0);
+        String relay =
+                direct || !filter.isAll() || from < GivenUp.of(cluster.view()).endPosition()
+                        ? null
+                        : servers.upstream(cluster.self(), from, own.feeds()::isUsable);
+        if (relay == null) {
+            List<ReadContext> workers = isOld(from) ? forOld : forRecent;
+            List<String> zone = servers.zone(cluster.self().rack());
+            workers.forEach(worker -> worker.setZone(zone));
+            return Assembler.following(workers, from, to, filter, bufferBytes, listener);
+        }
+        Endpoint endpoint = new Endpoint(relay, Service.FEED, cluster.self().id());
+        return new Pull(own.feeds(), endpoint, from, to, filter, Principal.UNKNOWN_SCOPE, bufferBytes, listener)
+                .among(servers.peers(cluster.self()));
+    }
+
+    /** A pull cannot know a batch's size beforehand, so its chunks draw on the memory once they are here. Returns whether this one fits. */
+    boolean count(ReadChunk chunk, boolean isPulled) {
+        int bytes = chunk.bytes();
+        pulledBytes.increment(bytes);
+        if (isPulled) {
+            chunk.afterRelease(() -> memory.giveBack(bytes));
+        }
+        return !isPulled || memory.take(bytes);
+    }
+
+    boolean isOld(long position) {
+        return position < recentPosition;
+    }
+
+    /** The question reaches the root, so it is asked only for gatherings that may be behind. */
+    void refreshRecentPosition() {
+        Loop loop = cluster.loop();
+        if (loop.nowNs() - nextQuestionNs >= 0) {
+            nextQuestionNs = loop.nowNs() + Times.CACHED_NS;
+            SeekTime recent = new SeekTime(loop.wallMs() - NANOSECONDS.toMillis(OLD_BEATS * FeedMessages.HEARTBEAT_NS));
+            forRecent
+                    .get(0)
+                    .index()
+                    .ask(recent, Times.CALL_NS, found -> recentPosition = found.position(), failure -> {});
+        }
+    }
+
+    private FeedServers servers() {
+        return new FeedServers(cluster.view(), copies);
+    }
+
+    private ReadContext contextOf(Cluster worker) {
+        ReadContext context = ReadContext.ranked(
+                worker.loop(), () -> indexServers(worker), () -> new FeedServers(worker.view(), copies).brokers());
+        context.drawOn(memory);
+        return context;
+    }
+
+    /**
+     * A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. Its
+     * last resort is the top of the tree, which has them anyway. If it were its own index, an election would have every
+     * server fetch all recent epochs at once.
+     */
+    private static List<String> indexServers(Cluster cluster) {
+        ClusterView view = cluster.view();
+        List<Member> ancestors = Tree.ancestors(view, cluster.self().id());
+        if (ancestors.isEmpty()) {
+            return List.of(cluster.self().address());
+        }
+        List<Member> top = new ArrayList<>(
+                view.members().values().stream().limit(Tree.FANOUT).toList());
+        top.removeIf(member -> !member.up() || member.id() == view.leader() || ancestors.contains(member));
+        Collections.rotate(top, cluster.self().id());
+        return Stream.concat(ancestors.stream(), top.stream().limit(SPARE_INDEX_SERVERS))
+                .map(Member::address)
+                .toList();
+    }
+}
