@@ -28,12 +28,14 @@ public final class FeedClient {
     private final ChunkDecoder decoder = new ChunkDecoder();
     private final Map<String, Long> avoidedUntilNs = new HashMap<>();
     private final SlowRelays slow;
+    private final int lane;
     private int nextPull;
     private int silences;
     private long lastSilenceNs;
 
     FeedClient(Loop loop) {
         this.loop = loop;
+        this.lane = loop.random().nextInt(1 << 20);
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
@@ -92,6 +94,11 @@ public final class FeedClient {
 
     Loop loop() {
         return loop;
+    }
+
+    /** All its pulls at one server share a connection, and different clients use all that server's loops. */
+    int lane() {
+        return lane;
     }
 
     int nextPull() {

@@ -206,7 +206,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     }
 
     private Endpoint endpoint(String address) {
-        return new Endpoint(address, Service.FEED, Math.floorMod(key, 1 << 20));
+        return new Endpoint(address, Service.FEED, client.lane());
     }
 
     private void closePull() {

@@ -4,6 +4,7 @@ import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
@@ -34,6 +35,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final BooleanSupplier followsTail;
     private final Listener listener;
     private final int key;
+    private final boolean maySubscribe;
     private final InterestReporter interest;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Loop.Timer watcher;
@@ -75,7 +77,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         // Every relay has the whole log from another, so its readers need not meet.
         this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.rankingKey();
         // What a pull brings is not counted in a node's memory.
-        boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
+        this.maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
         this.watcher = home.loop().every(Times.SLOW_TICK_NS, this::watch);
         plan();
@@ -158,11 +160,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         planning = false;
         plan = latest;
         home.workers().forEach(worker -> worker.setZone(latest.zone()));
-        boolean counts = wish.relays != RelayUse.NEVER && (!wish.filter.isAll() || latest.relayed());
+        boolean counts = wish.relays != RelayUse.NEVER && (maySubscribe || !wish.filter.isAll() || latest.relayed());
         if (!closed && (counts || !latest.mayFetch())) {
             interest.report(latest.ring(), key, home.rack());
         }
-        if (path == null && bestPath(latest) == Path.SUBSCRIBED) {
+        if (path == null && (bestPath(latest) == Path.SUBSCRIBED || (counts && maySubscribe && sharesKeys()))) {
             // Advice is worth a short wait, since a move would waste the frames that are on their way.
             home.loop().schedule(TICK_NS, this::choose);
         } else {
@@ -200,8 +202,15 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         if (!latest.mayFetch() || (relayed && (wish.filter.isAll() || wish.relays == RelayUse.ALWAYS))) {
             return Path.SUBSCRIBED;
         }
-        boolean advised = advice != null && advice.subscribe() && !wish.filter.isAll();
-        return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Path.SUBSCRIBED : Path.DIRECT;
+        boolean advised = advice != null && advice.subscribe();
+        return advised && (path == Path.SUBSCRIBED || sharesKeys() || nextPosition >= tailPosition)
+                ? Path.SUBSCRIBED
+                : Path.DIRECT;
+    }
+
+    /** Replicas read whole batches for such a reader, so even behind the tail it should share that with others. */
+    private boolean sharesKeys() {
+        return !wish.filter.slots().equals(Slots.ALL);
     }
 
     /** The block that it reads, if it is the relays' only reader of the whole log. Otherwise -1. */

@@ -120,8 +120,8 @@ public final class Feed {
                     new FeedLane(loop, head, filters, new Throttle(loop, host.accounts(), Direction.READ), sentBytes);
             Consumer<Reply<Done>> answer = isRelay ? new LossProbe(sender)::answer : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
-            InterestTable interests = new InterestTable(
-                    filters, rack -> new FeedServers(sender.view(), copies(host)).plan(rack, true), count);
+            InterestTable interests =
+                    new InterestTable(filters, rack -> new FeedServers(sender.view(), copies(host)).plan(rack, true));
             lanes.add(new Host.Lane(loop, interests.addTo(routes)));
         }
         host.serve(Service.FEED, lanes);

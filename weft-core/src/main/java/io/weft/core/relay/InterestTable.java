@@ -14,6 +14,8 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,12 +23,12 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * What the readers of a ring want, as they report it to one loop of one server. From that it advises each on its path. Wrong
- * advice costs bytes or frames, never a message.
+ * What the readers of a ring want, as they report it to one loop of one server. From that it cuts the log into stripes, and names each
+ * reader's head. Wrong advice costs bytes or frames, never a message.
  *
- * <p>Through a feed server a message crosses one more link. That pays only if several readers want it: it then spares the
- * brokers bytes, and if batches are small, a subscription spares everybody most of the frames. A topic's readers
- * meet at the first server in rank that has room. Those of the whole log are spread evenly.
+ * <p>Through a head a message crosses one more link. That pays only if several readers want it. A topic's readers meet at the first
+ * server in rank. If they are too much for one, the topic is cut into ranges of slots, which go to the next servers in rank.
+ * Those that still find no room go further down, so a stripe has several heads. Readers of the whole log are spread evenly over relays.
  */
 final class InterestTable {
     /** Messages count as shared once this many slots of their topic are wanted, by all readers together. */
@@ -35,21 +37,33 @@ final class InterestTable {
     /** Sending a frame costs about as much as sending this many bytes in it. */
     private static final long SMALL_BATCH_BYTES = 8 << 10;
 
-    /** What one loop sends to its subscribers with time to spare. */
-    private static final long LOOP_BYTES_PER_S = 256 << 20;
+    /** With so many readers, the further link adds under a quarter. */
+    private static final int CROWDED_SLOTS = Slots.COUNT * 9 / 2;
+
+    /** What a server sends to its subscribers with time to spare. */
+    private static final long SERVER_BYTES_PER_S = 256 << 20;
+
+    /** A reader that takes so much gets large frames from the brokers too, and a few of them fill a head's link. */
+    private static final long HEAVY_BYTES_PER_S = SERVER_BYTES_PER_S / 4;
+
+    /** What a reader counts for besides its bytes, since each gets its own frames. */
+    private static final long READER_BYTES_PER_S = 1 << 20;
 
     private static final long MOST_REPORTED = 1L << 40;
 
     /** Stands for every topic. */
     private static final String ALL = Filter.ALL.firstTopic();
 
+    /** Stands for every slot of every topic. */
+    private static final String WHOLE_LOG = "*";
+
     private final MemoryShare memory;
-    private final int loops;
     private final Function<String, ReadPlan> plans;
     private final Map<Session, Map<Integer, Entry>> readers = new HashMap<>();
     private final Map<String, Long> slotsByTopic = new HashMap<>();
     private final Map<String, Long> bytesByFirstTopic = new HashMap<>();
     private final Map<String, Long> batchesByFirstTopic = new HashMap<>();
+    private final Map<String, Long> readersByFirstTopic = new HashMap<>();
     private final Map<String, Long> bytesByServer = new HashMap<>();
 
     private final Map<String, Long> wholeReadersByServer = new HashMap<>();
@@ -57,9 +71,8 @@ final class InterestTable {
     /** {@code load} is the bytes a second that it counts for at its server. */
     private record Entry(Interest interest, boolean subscribed, String server, long load) {}
 
-    /** {@code plans} gives the plan for a rack. Every server is taken to have so many loops. */
-    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans, int loops) {
-        this.loops = loops;
+    /** {@code plans} gives the plan for a rack. */
+    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
         this.plans = plans;
         this.memory = memory;
     }
@@ -89,7 +102,7 @@ final class InterestTable {
         } else {
             count(interest, 1);
             ReadPlan plan = plans.apply(interest.rack());
-            Entry entry = interest.filter().isAll()
+            Entry entry = interest.filter().isAll() && plan.relayed()
                     ? spread(interest, plan)
                     : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
             boolean alone = interest.filter().isAll() && wholeReadersByServer.isEmpty() && plan.relayed();
@@ -110,30 +123,47 @@ final class InterestTable {
     /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
     private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
         // A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
-        long load = limited ? Math.min(interest.bytesPerS(), LOOP_BYTES_PER_S / 4) : interest.bytesPerS();
+        long load = READER_BYTES_PER_S
+                + (limited ? Math.min(interest.bytesPerS(), HEAVY_BYTES_PER_S) : interest.bytesPerS());
         double meanLoad = plan.ring().stream()
                 .mapToLong(each -> get(bytesByServer, each))
                 .average()
                 .orElse(0);
-        // Relays are there to spare the brokers, so one of them always has room.
-        double limit = plan.relayed()
-                ? Math.max(LOOP_BYTES_PER_S, meanLoad + load)
-                : Math.max(LOOP_BYTES_PER_S, Math.min(loops * LOOP_BYTES_PER_S, 1.5 * meanLoad + load));
-        boolean stays = leeway > 1
-                && plan.ring().contains(interest.server())
-                && get(bytesByServer, interest.server()) + load <= leeway * limit;
-        String server = Ranking.of(interest.filter().rankingKey(), plan.ring()).stream()
-                .filter(each -> (stays && each.equals(interest.server())) || get(bytesByServer, each) + load <= limit)
+        double limit = Math.max(SERVER_BYTES_PER_S, 1.2 * meanLoad + load);
+        String server = heads(interest.filter(), plan.ring()).stream()
+                .filter(each -> get(bytesByServer, each) + load
+                        <= (each.equals(interest.server()) ? (1 + leeway) / 2 : 1) * limit)
                 .findFirst()
                 .orElse("");
-        String topic = interest.filter().firstTopic();
-        long batches = get(batchesByFirstTopic, topic);
+        boolean subscribed = limited || (interest.maySubscribe() && pays(interest, plan, leeway));
+        return new Entry(interest, subscribed, server, subscribed ? load : 0);
+    }
+
+    /** The servers for the stripe that has most of a filter's slots, the best first. */
+    private List<String> heads(Filter filter, List<String> ring) {
+        String topic = firstTopic(filter);
+        long load = get(bytesByFirstTopic, topic) + READER_BYTES_PER_S * get(readersByFirstTopic, topic);
+        long stripes = Math.min(ring.size(), 1 + load / SERVER_BYTES_PER_S);
+        double middle = filter.slots().stream().average().orElse(0);
+        List<String> ranked = new ArrayList<>(Ranking.of(filter.topics().isEmpty() ? 0 : filter.rankingKey(), ring));
+        Collections.rotate(ranked, -(int) (middle * stripes / Slots.COUNT));
+        return ranked;
+    }
+
+    private boolean pays(Interest interest, ReadPlan plan, double leeway) {
+        Filter filter = interest.filter();
+        long wanted = wantedSlots(filter) + (plan.relayed() || filter.isAll() ? get(slotsByTopic, WHOLE_LOG) : 0);
+        long batches = get(batchesByFirstTopic, firstTopic(filter));
         // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
         // up.
-        boolean small = batches == 0 || get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
-        boolean pays = wantedSlots(interest.filter()) >= SHARED_SLOTS && (small || plan.relayed());
-        boolean subscribed = limited || (interest.maySubscribe() && pays && !server.isEmpty());
-        return new Entry(interest, subscribed, server, subscribed ? load : 0);
+        boolean small =
+                batches == 0 || get(bytesByFirstTopic, firstTopic(filter)) < leeway * SMALL_BATCH_BYTES * batches;
+        if (plan.relayed() || (small && !filter.isAll())) {
+            return wanted >= SHARED_SLOTS;
+        }
+        // Heavy readers need a head on every broker, so each of those must have a crowd.
+        boolean heavy = !small && interest.bytesPerS() >= leeway * HEAVY_BYTES_PER_S;
+        return wanted >= (long) CROWDED_SLOTS * (heavy ? plan.ring().size() : 1);
     }
 
     /** For the most wanted of a filter's topics. A filter that names none is compared with others of its kind. */
@@ -143,6 +173,10 @@ final class InterestTable {
                         .mapToLong(topic -> get(slotsByTopic, topic))
                         .max()
                         .orElse(0);
+    }
+
+    private static String firstTopic(Filter filter) {
+        return filter.isAll() ? WHOLE_LOG : filter.firstTopic();
     }
 
     /** Returns whether the reader had been advised to subscribe. */
@@ -164,11 +198,12 @@ final class InterestTable {
 
     private void count(Interest interest, int sign) {
         Filter filter = interest.filter();
-        for (String topic : filter.topics().isEmpty() ? List.of(ALL) : filter.topics()) {
+        for (String topic : filter.topics().isEmpty() ? List.of(firstTopic(filter)) : filter.topics()) {
             add(slotsByTopic, topic, (long) sign * filter.slots().size());
         }
-        add(bytesByFirstTopic, filter.firstTopic(), sign * interest.bytesPerS());
-        add(batchesByFirstTopic, filter.firstTopic(), sign * interest.batchesPerS());
+        add(readersByFirstTopic, firstTopic(filter), sign);
+        add(bytesByFirstTopic, firstTopic(filter), sign * interest.bytesPerS());
+        add(batchesByFirstTopic, firstTopic(filter), sign * interest.batchesPerS());
     }
 
     private Map<Integer, Entry> entries(Session session) {
