@@ -19,8 +19,6 @@ final class HungLoops {
     /** Five seconds. A loop that is only starved must not cost its node the roles. */
     private static final int MOST_TICKS = 10;
 
-    private static final long TICK_NS = Times.SLOW_TICK_NS;
-
     private final Map<NettyLoop, Probe> probes = new ConcurrentHashMap<>();
 
     private static final class Probe {
@@ -34,7 +32,7 @@ final class HungLoops {
     }
 
     void runOn(Loop pinged) {
-        pinged.execute(() -> pinged.every(TICK_NS, () -> probes.forEach(HungLoops::check)));
+        pinged.execute(() -> pinged.every(Times.SLOW_TICK_NS, () -> probes.forEach(HungLoops::check)));
     }
 
     private static void check(NettyLoop loop, Probe probe) {

@@ -65,7 +65,6 @@ final class FeedLane {
     Routes routes() {
         return new Routes()
                 .limitMessages(Filter.MAX_MESSAGE_BYTES)
-                .onNotice(OpenPull.class, this::open)
                 .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull()))
                 .onNotice(OpenScopedPull.class, this::openScoped)
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))

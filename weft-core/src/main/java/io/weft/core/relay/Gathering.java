@@ -97,6 +97,7 @@ final class Gathering implements ChunkSource.Listener {
     void add(Demand demand) {
         askedBeat = head.beats();
         waiting.add(demand);
+        keepPace();
         if (source == null && fetchedPosition < limit) {
             openSource(false);
         }
@@ -190,7 +191,11 @@ final class Gathering implements ChunkSource.Listener {
         } else if (beats % Demand.MOST_BEATS == 0) {
             head.putOff(beats - askedBeat > IDLE_BEATS ? close() : drain());
         }
+        if (isBacklogged) {
+            sources.refreshRecentPosition();
+        }
         keepPace();
+        isBacklogged = false;
     }
 
     /** Returns the demands that it leaves unanswered. */
@@ -205,14 +210,10 @@ final class Gathering implements ChunkSource.Listener {
 
     /** Replicas pace a whole connection, so one that has fallen far behind, or has caught up, goes on over others. */
     private void keepPace() {
-        if (isBacklogged) {
-            sources.refreshRecentPosition();
-        }
         if (source instanceof Assembler && isReplay != sources.isOld(fetchedPosition) && !(isReplay && isBacklogged)) {
             closeSource();
             openSource(false);
         }
-        isBacklogged = false;
     }
 
     private void serve() {

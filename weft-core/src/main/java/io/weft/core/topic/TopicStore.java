@@ -1,11 +1,11 @@
 package io.weft.core.topic;
 
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.Rebased;
 import io.weft.protocol.topic.SharedTopics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
-import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,7 +1,7 @@
 package io.weft.kafka.group;
 
 import io.weft.client.GroupInfo.Offset;
-import io.weft.protocol.topicindex.Rebased;
+import io.weft.protocol.topic.Rebased;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

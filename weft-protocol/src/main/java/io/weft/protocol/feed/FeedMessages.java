@@ -58,8 +58,7 @@ public final class FeedMessages {
     public record OpenPull(int pull, long from, long to, Filter filter, int creditBytes) {}
 
     /**
-     * Opens a pull for which the server reads only what its filter passes. A bare {@link OpenPull} comes from release 0.3, and is
-     * served from the cache of the whole log, as is one with no filter.
+     * Opens a pull.
      */
     @Tag(0x4C1B7E52)
     public record Subscribe(OpenPull pull) {}
@@ -68,7 +67,7 @@ public final class FeedMessages {
      * Opens a pull only if the reader's rights on this connection have that {@linkplain
      * io.weft.protocol.net.Principal#readScope scope}.
      *
-     * @param standing whether it {@linkplain Subscribe subscribes}
+     * @param standing always true
      */
     @Tag(0x3F9C52D7)
     public record OpenScopedPull(OpenPull pull, boolean standing, long readScope) {}

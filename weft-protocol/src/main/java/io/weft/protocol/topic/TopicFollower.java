@@ -3,7 +3,6 @@ package io.weft.protocol.topic;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
-import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,6 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.AdminChange;
-import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;

@@ -85,15 +85,21 @@ class ReturnedMemoryTest {
     void aCancelledPullCountsWhileTheCacheKeepsItsDemand() {
         limit(MemoryUse.FILTERS, 64 << 10);
         scene.start();
-        on(
-                Service.FEED,
-                session -> IntStream.range(0, 5_000).forEach(pull -> {
-                    session.tell(new OpenPull(pull, 0, 100, ONE_TOPIC, 1 << 20));
-                    session.tell(new CancelPull(pull));
-                }));
+        List<Session> sessions = new ArrayList<>();
+        Loop loop = on(Service.FEED, sessions::add);
+        scene.run(100);
+        for (int pull = 0; pull < 500; pull++) {
+            int id = pull;
+            loop.execute(() -> {
+                sessions.get(0).tell(new CancelPull(id - 1));
+                sessions.get(0).tell(new Subscribe(new OpenPull(id, 0, 100, ONE_TOPIC, 1 << 20)));
+            });
+            scene.run(4);
+        }
+        loop.execute(() -> sessions.get(0).tell(new CancelPull(499)));
         scene.run(3_000);
 
-        assertThat(refusals).hasSizeGreaterThan(4_000);
+        assertThat(refusals).hasSizeGreaterThan(400);
         assertThat(shares(MemoryUse.FILTERS)).allMatch(share -> share.usedBytes() == 0);
     }
 
@@ -101,7 +107,7 @@ class ReturnedMemoryTest {
     void aFilterOfVeryManyTopicsIsNotDecoded() {
         scene.start();
         cluster.world().network().expectMalformedFrames();
-        Map.of(Service.FEED, OpenPull.class, Service.INDEX, FollowSelected.class, Service.FETCH, DefineFilter.class)
+        Map.of(Service.FEED, Subscribe.class, Service.INDEX, FollowSelected.class, Service.FETCH, DefineFilter.class)
                 .forEach((service, notice) -> on(
                         service,
                         session -> session.connection()
@@ -136,7 +142,7 @@ class ReturnedMemoryTest {
         assertThat(lags.get("of-1").shares()).hasSize(1);
     }
 
-    private void on(Service service, Consumer<Session> task) {
+    private Loop on(Service service, Consumer<Session> task) {
         Loop loop = cluster.clientMachine("odd").newLoop();
         Routes routes = new Routes()
                 .onNotice(PullFailed.class, (from, failed) -> refusals.add(failed))
@@ -144,6 +150,7 @@ class ReturnedMemoryTest {
                 .onClose((from, why) -> closings.add(why));
         loop.execute(() -> task.accept(
                 Session.connect(loop, new Endpoint(cluster.machine(1).address(), service), routes)));
+        return loop;
     }
 
     private void limit(MemoryUse use, long bytes) {

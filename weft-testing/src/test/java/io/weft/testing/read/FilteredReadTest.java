@@ -8,6 +8,7 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
+import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
@@ -234,7 +235,8 @@ class FilteredReadTest {
                     loop,
                     new Endpoint(cluster.machine(1).address(), Service.FEED),
                     new Routes().onNotice(PullFailed.class, (from, failed) -> refusals.add(failed)));
-            IntStream.range(0, pulls).forEach(pull -> session.tell(new OpenPull(pull, 0, 10, LARGEST, 0)));
+            IntStream.range(0, pulls)
+                    .forEach(pull -> session.tell(new Subscribe(new OpenPull(pull, 0, 10, LARGEST, 0))));
         });
         cluster.world().run(Duration.ofSeconds(2));
         return refusals;

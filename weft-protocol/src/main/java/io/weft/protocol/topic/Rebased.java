@@ -1,11 +1,11 @@
-package io.weft.protocol.topicindex;
+package io.weft.protocol.topic;
 
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 
 /**
  * The view's fact that a forced trim or a recovery has renumbered records since format 6 began. A base is the end of the last range of
- * a {@link Numbering}, from which offsets are consecutive.
+ * the numbering, from which offsets are consecutive.
  *
  * @param first the base before the first such renumbering
  * @param latest the base now
