@@ -80,3 +80,9 @@ A verdict comes from reading both versions, unless it names a run.
 | `HttpRepeatsTest`, `SubstituteSizeTest` | Expected failures pass, and check the answer and the plan's bytes too | Stricter |
 | `ArchiveFileTest` | Rows carry the new flag, and keys may be scattered | Stricter |
 | The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Run: seeds 4 and 6 catch them |
+
+## [Stripes](stripes.md)
+
+| Test | What was wrong, and what it asks now | Verdict |
+| --- | --- | --- |
+| `ReturnedMemoryTest.aCancelledPullCountsWhileTheCacheKeepsItsDemand` | It used the bare pull of 0.3, which made a demand at once. A subscription that is cancelled at once makes none. Now each of 500 lives for 4 ms, and four fifths must still be refused | Not yet checked |
