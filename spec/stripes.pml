@@ -1,91 +1,38 @@
 /*
- * Stripes (journal/stripes.md): a log of N messages with two keys, a head, a copy, and a reader that merges what they send.
+ * Stripes (journal/stripes.md): a log of N messages with two keys, a head, a relay that copies its blocks, and a reader of either.
  *
- * A piece, a block and an answer each name the positions and the keys that they cover. Nobody here agrees on a cut. The head begins a
+ * A piece and a block each name the positions and the keys that they cover. Nobody here agrees on a cut. The head begins a
  * block anywhere and for any keys, so it stands for every head in turn, and for a rebuilding. The copy keeps what an earlier head sealed.
- * The reader may be sent any part of either's block at any time, which includes late answers to subscriptions that it has left.
+ * The reader may be sent either's block at any time, if that covers its keys.
  * An advance is a block with no message. A hole in a filtered stream of entries is a piece with no message.
  *
  * The reader delivers exactly its history's messages of its keys, once and in order, or is told of a loss. NEVER_FINISHES claims that
  * it never gets through the whole log, so that doing nothing does not pass.
  *
  * PUSHES adds pieces that come before their order, or never get one. COPY adds the copy, TRIMS trims, and HISTORIES one recovery,
- * beside which the old root goes on. SILENCE is a model of its own: however two servers choose their parents, they give no more signs
- * of life than the root did.
+ * beside which the old root goes on.
  *
- * Left out: bytes, credit, rights, and floors, which the reader applies after the merge (history.pml).
+ * Left out: bytes, credit, rights, and floors, which the reader applies by itself (history.pml).
  *
  * pass: -DN=3 -DPUSHES
  * pass: -DN=2 -DCOPY -DTRIMS
  * pass: -DN=2 -DCOPY -DHISTORIES
- * pass: -DSILENCE
  * fail: -DN=2 -DPUSHES -DUNNAMED_PIECES
  * fail: -DN=2 -DPUSHES -DABSENT_IS_EMPTY
  * fail: -DN=2 -DPUSHES -DSEALS_UNORDERED
  * fail: -DN=2 -DWIDENS_OPEN_BLOCK
  * fail: -DN=2 -DADVANCES_TO_HEARTBEAT
  * fail: -DN=2 -DCOPY -DCOPY_KEEPS_KEYS
- * fail: -DN=2 -DUNNAMED_ANSWERS
+ * fail: -DN=2 -DNARROW_ANSWERS
  * fail: -DN=2 -DTAKES_GAPS
  * fail: -DN=2 -DTAKES_WHOLE_BLOCKS
- * fail: -DN=2 -DMERGES_EARLY
  * fail: -DN=2 -DTRIMS -DTRIMMED_IS_EMPTY
  * fail: -DN=2 -DTRIMS -DSERVES_TRIMMED
- * fail: -DN=2 -DTRIMS -DRESUMES_BY_STRIPE
  * fail: -DN=2 -DHISTORIES -DKEEPS_BLOCKS
  * fail: -DN=2 -DHISTORIES -DANY_SERVER
  * fail: -DN=2 -DHISTORIES -DCOPY -DANY_PARENT
  * fail: -DN=2 -DPUSHES -DNEVER_FINISHES
- * fail: -DSILENCE -DOWN_HEARTBEATS
- * fail: -DSILENCE -DUNNUMBERED_HEARTBEATS
  */
-#ifdef SILENCE
-
-#define BEATS 3
-
-/* By server: the last heartbeat that it took, whether it has yet to pass that on, and how many its readers have heard. */
-byte beats, last[2], signs[2];
-bool isDue[2];
-
-#ifdef UNNUMBERED_HEARTBEATS
-#define IS_NEWS(s, beat) true
-#else
-#define IS_NEWS(s, beat) ((beat) > last[s])
-#endif
-
-inline hear(s, beat) {
-    if
-    :: IS_NEWS(s, beat) -> last[s] = beat; isDue[s] = true
-    :: else
-    fi
-}
-
-inline pass(s) {
-    isDue[s] = false;
-    signs[s]++;
-    assert(signs[s] <= beats)
-}
-
-#ifdef OWN_HEARTBEATS
-#define MAY_PASS(s) true
-#else
-#define MAY_PASS(s) isDue[s]
-#endif
-
-#define SERVER(s) \
-    :: d_step { beats < BEATS -> beats++; hear(s, beats) } \
-    :: d_step { MAY_PASS(s) -> pass(s) } \
-    :: d_step { MAY_PASS(s) -> pass(s); hear(1 - s, last[s]) }
-
-active proctype tree() {
-end:
-    do
-    SERVER(0) SERVER(1)
-    od
-}
-
-#else
-
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
@@ -107,13 +54,12 @@ byte start, heardStart;
 Block piece, open, sealed, copied;
 bit headHistory, copyHistory;
 
-/* The reader has, by key, everything below `covered`. It holds what it has not delivered yet. */
-byte wanted, position, covered[2], held, startAtOpen;
+/* The reader has everything below `covered`. It holds what it has not delivered yet. */
+byte wanted, position, covered, held, startAtOpen;
 bit history;
 
 #define HEAD_LOG log[headHistory]
 #define NEXT_IS_ORDERED (open.keys && open.to < count[headHistory])
-#define COVERED(k) (wanted >> (k) & 1 -> covered[k] : N)
 #define TRUTH (log[history] & SPAN(0, count[history]) & OF(wanted))
 
 #define set(block, f, t, k, m) block.messages = (m) & SPAN(f, t) & OF(k); block.from = f; block.to = t; block.keys = k
@@ -146,10 +92,10 @@ inline restartHead() {
 
 /* The reader */
 
-#ifdef UNNAMED_ANSWERS
-#define NAMED(block, asked) (asked)
+#ifdef NARROW_ANSWERS
+#define COVERS(block) (block.keys & wanted)
 #else
-#define NAMED(block, asked) (block.keys & (asked))
+#define COVERS(block) ((block.keys & wanted) == wanted)
 #endif
 
 #ifdef SERVES_TRIMMED
@@ -159,21 +105,15 @@ inline restartHead() {
 #endif
 
 #ifdef TAKES_GAPS
-#define FOLLOWS(block, k) true
+#define FOLLOWS(block) true
 #else
-#define FOLLOWS(block, k) (SERVED_FROM(block) <= covered[k])
+#define FOLLOWS(block) (SERVED_FROM(block) <= covered)
 #endif
 
 #ifdef TAKES_WHOLE_BLOCKS
-#define NEW_FROM(k) 0
+#define NEW_FROM 0
 #else
-#define NEW_FROM(k) covered[k]
-#endif
-
-#ifdef MERGES_EARLY
-#define COMPLETE MAX(covered[0], covered[1])
-#else
-#define COMPLETE MIN(COVERED(0), COVERED(1))
+#define NEW_FROM covered
 #endif
 
 #ifdef ANY_SERVER
@@ -188,13 +128,8 @@ inline restartHead() {
 #define MAY_FOLLOW (copyHistory == headHistory)
 #endif
 
-#define takeKey(block, asked, k) \
-    if \
-    :: (NAMED(block, asked) & wanted) >> k & 1 && FOLLOWS(block, k) && covered[k] < block.to -> \
-        held = held | block.messages & OF(1 << k) & SPAN(NEW_FROM(k), N); covered[k] = block.to \
-    :: else \
-    fi
-#define take(block, asked) takeKey(block, asked, 0); takeKey(block, asked, 1)
+#define MAY_TAKE(block) (wanted && COVERS(block) && FOLLOWS(block) && covered < block.to)
+#define take(block) held = held | block.messages & OF(wanted) & SPAN(NEW_FROM, N); covered = block.to
 
 /* Delivers what it holds below a position. That must be all that the log has from its last position on, and nothing older. */
 inline deliverBelow(next) {
@@ -207,17 +142,11 @@ inline deliverBelow(next) {
 
 inline forget() {
     held = 0;
-    covered[0] = (wanted & 1 -> position : 0);
-    covered[1] = (wanted & 2 -> position : 0)
+    covered = position
 }
 
 /* The topic index says whether a trim has taken messages of some keys above the reader's position. If so, the reader stops. */
-#define HAS_LOST(keys) (TRUTH & OF(keys) & SPAN(position, start))
-#ifdef RESUMES_BY_STRIPE
-#define MAY_RESUME (!HAS_LOST(1) || !HAS_LOST(2))
-#else
-#define MAY_RESUME (!HAS_LOST(BOTH))
-#endif
+#define MAY_RESUME (!(TRUTH & SPAN(position, start)))
 
 /* What can be done with keys k at position x. */
 #define PLACE(k, x) \
@@ -237,9 +166,7 @@ inline forget() {
     PLACE(k, 0) PLACE(k, 1) PLACE(k, N - 1) \
     :: d_step { NEXT_IS_ORDERED && open.keys & k && open.to >= start -> gather(k, HEAD_LOG) } \
     :: d_step { HAS_COPY && sealed.keys & k && MAY_FOLLOW -> \
-        set(copied, sealed.from, sealed.to, COPY_KEYS(k), sealed.messages & OF(k)) } \
-    :: d_step { sealed.keys && MAY_ASK(headHistory) -> take(sealed, k) } \
-    :: d_step { copied.keys && MAY_ASK(copyHistory) -> take(copied, k) }
+        set(copied, sealed.from, sealed.to, COPY_KEYS(k), sealed.messages & OF(k)) }
 
 /* What can be done in history h. A piece names its place, and no place is used twice, so that of an abandoned batch is never found. */
 #define ROOT(h) \
@@ -292,9 +219,11 @@ end:
     :: d_step { NEXT_IS_ORDERED -> open.to = count[headHistory] }
 #endif
 
-    :: d_step { wanted && position < COMPLETE -> deliverBelow(position + 1) }
+    :: d_step { MAY_ASK(headHistory) && MAY_TAKE(sealed) -> take(sealed) }
+    :: d_step { MAY_ASK(copyHistory) && MAY_TAKE(copied) -> take(copied) }
+    :: d_step { wanted && position < covered -> deliverBelow(position + 1) }
 #ifdef NEVER_FINISHES
-    :: d_step { wanted == BOTH && position == 0 && COMPLETE == N -> assert(false) }
+    :: d_step { wanted == BOTH && position == 0 && covered == N -> assert(false) }
 #endif
     /* It leaves its servers, or seeks to where it is. */
     :: d_step { wanted -> forget() }
@@ -309,5 +238,3 @@ end:
 #endif
     od
 }
-
-#endif
