@@ -8,6 +8,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.Set;
  * enough, since its address may have gone to another cluster.
  */
 public final class SeedCheck {
-    private static final long PAUSE_NS = 5_000_000_000L;
     /** The transport reports these as an address that is dead, so only their wording tells them apart. */
     private static final String OTHER_CLUSTER = "belongs to another cluster";
 
@@ -39,7 +39,7 @@ public final class SeedCheck {
     static void start(Host host, Loop loop, Node node) {
         SeedCheck check = new SeedCheck(host, loop);
         node.onJoined(loop, () -> check.joined = true);
-        loop.execute(() -> loop.schedule(PAUSE_NS, check::askAll));
+        loop.execute(() -> loop.schedule(Times.LONG_CALL_NS, check::askAll));
     }
 
     /** Whether a node's last words, or a refusal, say that its own key was revoked. */
@@ -57,11 +57,11 @@ public final class SeedCheck {
                     loop,
                     new Endpoint(seed, Service.PEER),
                     new PeerMessages.AskProcess(),
-                    PAUSE_NS,
+                    Times.LONG_CALL_NS,
                     welcome -> {},
                     failure -> onFailure(seed, failure, refusing));
         }
-        loop.schedule(PAUSE_NS, this::askAll);
+        loop.schedule(Times.LONG_CALL_NS, this::askAll);
     }
 
     private void onFailure(String seed, Failure failure, Set<String> refusing) {

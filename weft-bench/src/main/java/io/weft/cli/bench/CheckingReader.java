@@ -1,6 +1,7 @@
 package io.weft.cli.bench;
 
 import io.weft.cli.check.History;
+import io.weft.protocol.time.Times;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckingReader implements Driver.Deliveries {
     private static final Duration POLL = Duration.ofMillis(50);
-    private static final long RETRY_NS = 100_000_000;
 
     private final Run run;
     private final List<String> topics;
@@ -110,7 +110,7 @@ final class CheckingReader implements Driver.Deliveries {
         } catch (RuntimeException e) {
             endRun();
             run.onClientError(tally, e);
-            LockSupport.parkNanos(RETRY_NS);
+            LockSupport.parkNanos(Times.TICK_NS);
         }
         run.readerLag.onPassed(subscription.index(), newlyPassed);
         newlyPassed = 0;

@@ -1,6 +1,7 @@
 package io.weft.cli.bench;
 
 import io.weft.cli.check.History;
+import io.weft.protocol.time.Times;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -26,8 +27,6 @@ final class Conductor {
     /** This many no longer fit a processor's cache, so each batch costs more. */
     private static final int MANY_PUBLISHERS = 10_000;
 
-    private static final long LEAD_NS = 50_000_000;
-    private static final long PROBE_EVERY_NS = 100_000_000;
     /** Threads hand in a second when they next look at the clock. */
     private static final long PROGRESS_DELAY_NS = 150_000_000;
 
@@ -133,7 +132,7 @@ final class Conductor {
 
     private Interval window(@Nullable Instant startAt) {
         long leadNs = startAt == null
-                ? LEAD_NS
+                ? Times.FAST_TICK_NS
                 : Duration.between(Instant.now(), startAt).toNanos();
         if (leadNs < 0) {
             throw new IllegalStateException(
@@ -195,7 +194,7 @@ final class Conductor {
             } catch (RuntimeException e) {
                 run.onClientError(errors, e);
             }
-            LockSupport.parkNanos(PROBE_EVERY_NS);
+            LockSupport.parkNanos(Times.TICK_NS);
         }
         return errors;
     }

@@ -2,6 +2,7 @@ package io.weft.cli.bench;
 
 import io.weft.cli.check.History;
 import io.weft.cli.check.Outcome;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,6 @@ final class Generator {
     private static final long BUSY_SLEEP_NS = 4 * RETRY_NS;
 
     private static final long IDLE_NS = 5_000_000;
-    private static final long REOPEN_NS = 100_000_000;
 
     private final Run run;
     private final Mix mix;
@@ -361,7 +361,7 @@ final class Generator {
             if (failure == null) {
                 replace(slot, new Identity(slot, run.newIdentity(), sender));
             } else if (run.window.isDone()) {
-                slot.reopenNs = System.nanoTime() + REOPEN_NS;
+                slot.reopenNs = System.nanoTime() + Times.TICK_NS;
                 run.onClientError(tally, failure);
             } else {
                 openFailure = failure;

@@ -5,6 +5,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashSet;
@@ -19,7 +20,6 @@ import java.util.function.Supplier;
  */
 public final class IndexClient {
     private static final long FIRST_WAIT_NS = 40_000_000;
-    private static final long LONGEST_WAIT_NS = 500_000_000;
 
     private final Loop loop;
     private final Supplier<List<String>> servers;
@@ -94,7 +94,7 @@ public final class IndexClient {
                 sessions.to(endpoint).call(request, leftNs, reply -> answer(asked, reply), this::refused);
             }
             loop.schedule(Math.min(waitNs, leftNs), this::askNext);
-            waitNs = Math.min(waitNs * 3 / 2, LONGEST_WAIT_NS);
+            waitNs = Math.min(waitNs * 3 / 2, Times.SHORT_CALL_NS);
         }
 
         private void answer(int asked, R reply) {

@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Predicate;
@@ -11,9 +12,6 @@ import java.util.function.Predicate;
  */
 final class WaitingQuestions<Q> {
     static final int MOST_TRIED = 64;
-
-    /** Those that have stood first for this long go last, so that a block which cannot be fetched holds up no other. */
-    private static final long TURN_NS = 100_000_000;
 
     private final Loop loop;
     private final Predicate<Q> answer;
@@ -51,7 +49,9 @@ final class WaitingQuestions<Q> {
     private void keepTurning() {
         if (!turning && waiting.size() > MOST_TRIED) {
             turning = true;
-            loop.schedule(TURN_NS, () -> {
+            // Those that have stood first for a tick go last, so that a block which cannot be fetched holds up no
+            // other.
+            loop.schedule(Times.TICK_NS, () -> {
                 turning = false;
                 for (int left = Math.min(MOST_TRIED, waiting.size()); left > 0; left--) {
                     waiting.add(waiting.remove());

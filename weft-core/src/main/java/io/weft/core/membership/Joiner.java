@@ -36,7 +36,6 @@ final class Joiner {
     /** In failure timeouts: the longest pause, and how long an id may be taken before this process gives up. */
     private static final int PATIENCE = 16;
 
-    private static final long LONGEST_SELF_CALL_NS = 2_000_000_000L;
     private static final int LOOKUPS_FOR_A_WARNING = 30;
 
     private final Host host;
@@ -136,7 +135,7 @@ final class Joiner {
                 loop,
                 Endpoint.dialed(self.address(), Service.PEER),
                 new PeerMessages.AskProcess(),
-                Math.min(4 * timeoutNs, LONGEST_SELF_CALL_NS),
+                Math.min(4 * timeoutNs, Times.RELAYED_CALL_NS),
                 there -> {
                     if (there.equals(process())) {
                         task.run();

@@ -44,7 +44,7 @@ public final class Feed {
         cluster = workers.get(0);
         Sources sources = new Sources(
                 workers,
-                copies(host),
+                firstFaults(host),
                 host.memory().share(MemoryUse.FEED_READS),
                 host.metrics().counter("weft.relay.pulled.bytes"));
         head = new Head(cluster.loop(), host.settings().get(RelaySettings.CACHE_BYTES), sources);
@@ -83,7 +83,7 @@ public final class Feed {
         Principal reader = reply.session().connection().principal();
         Failure denial = Filter.ALL.denialFor(reader);
         if (denial == null) {
-            FeedServers servers = new FeedServers(cluster.view(), copies(host));
+            FeedServers servers = FeedServers.of(cluster.view(), firstFaults(host));
             String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
             if (reader.name().isEmpty() || !reader.mayAll(Principal.Right.READ)) {
                 reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
@@ -120,14 +120,15 @@ public final class Feed {
                     new FeedLane(loop, head, filters, new Throttle(loop, host.accounts(), Direction.READ), sentBytes);
             Consumer<Reply<Done>> answer = isRelay ? new LossProbe(sender)::answer : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
-            InterestTable interests =
-                    new InterestTable(filters, rack -> new FeedServers(sender.view(), copies(host)).plan(rack, true));
+            InterestTable interests = new InterestTable(
+                    filters,
+                    rack -> FeedServers.of(sender.view(), firstFaults(host)).plan(rack, true));
             lanes.add(new Host.Lane(loop, interests.addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
     }
 
-    private static int copies(Host host) {
-        return host.settings().get(NodeSettings.FAULTS) + 1;
+    private static int firstFaults(Host host) {
+        return host.settings().get(NodeSettings.FAULTS);
     }
 }

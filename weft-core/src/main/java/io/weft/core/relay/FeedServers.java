@@ -2,6 +2,7 @@ package io.weft.core.relay;
 
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Ranking;
@@ -25,6 +26,10 @@ record FeedServers(ClusterView view, int copies) {
 
     private static final int FAN_OUT = 4;
     private static final int SPARES = 8;
+
+    static FeedServers of(ClusterView view, int firstFaults) {
+        return new FeedServers(view, Faults.in(view, firstFaults).copies());
+    }
 
     static long blockOf(long position) {
         return position / BLOCK_POSITIONS;

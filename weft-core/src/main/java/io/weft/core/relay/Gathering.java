@@ -17,14 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gathering implements ChunkSource.Listener {
     private static final int BLOCK_BYTES = 512 << 10;
-    private static final int IDLE_BEATS = 30;
+    private static final int IDLE_BEATS = 10;
     private static final int QUIET_BEATS = 5;
 
     /** After this many of its ticks without progress, a source's readers are told to try another server. */
     private static final int STALLED_TICKS = 24;
-
-    /** A fetch that takes this many may be of a batch that cannot be read, and that not every part needs. */
-    private static final int STUCK_TICKS = 10;
 
     final Stripe stripe;
 
@@ -85,8 +82,11 @@ final class Gathering implements ChunkSource.Listener {
         return limit == Long.MAX_VALUE && source != null && source.stalledTicks() <= 1 && fetchedPosition > began;
     }
 
+    /** Whether it may be waiting for a batch that cannot be read, and that not every part needs. */
     boolean isStuck() {
-        return source instanceof Assembler assembler && assembler.isFetching() && source.stalledTicks() > STUCK_TICKS;
+        return source instanceof Assembler assembler
+                && assembler.isFetching()
+                && source.stalledTicks() > STALLED_TICKS / 3;
     }
 
     /** For choosing one to close when there are too many. The lowest goes first, and none that is needed. */
@@ -186,10 +186,11 @@ final class Gathering implements ChunkSource.Listener {
             Failure failure = new Failure(Failure.Code.UNAVAILABLE, "this node cannot read the log just now");
             drain().forEach(demand -> demand.onFailure().accept(failure));
         }
-        if (sources.memory().isAwaited() && !fetched.isEmpty() && waiting.isEmpty()) {
+        askedBeat = waiting.isEmpty() ? askedBeat : beats;
+        if (beats - askedBeat > (sources.memory().isAwaited() && !fetched.isEmpty() ? 0 : IDLE_BEATS)) {
             close();
         } else if (beats % Demand.MOST_BEATS == 0) {
-            head.putOff(beats - askedBeat > IDLE_BEATS ? close() : drain());
+            head.putOff(drain());
         }
         if (isBacklogged) {
             sources.refreshRecentPosition();

@@ -35,7 +35,7 @@ final class Sources {
     private static final int OLD_BEATS = 30;
 
     private final Cluster cluster;
-    private final int copies;
+    private final int firstFaults;
     private final MemoryShare memory;
     private final Counter pulledBytes;
 
@@ -47,9 +47,9 @@ final class Sources {
     private long nextQuestionNs;
 
     /** The loops of {@code workers} fetch and check for it, and the first is its own. */
-    Sources(List<Cluster> workers, int copies, MemoryShare memory, Counter pulledBytes) {
+    Sources(List<Cluster> workers, int firstFaults, MemoryShare memory, Counter pulledBytes) {
         this.cluster = workers.get(0);
-        this.copies = copies;
+        this.firstFaults = firstFaults;
         this.memory = memory;
         this.pulledBytes = pulledBytes;
         this.nextQuestionNs = cluster.loop().nowNs();
@@ -125,12 +125,14 @@ final class Sources {
     }
 
     private FeedServers servers() {
-        return new FeedServers(cluster.view(), copies);
+        return FeedServers.of(cluster.view(), firstFaults);
     }
 
     private ReadContext contextOf(Cluster worker) {
         ReadContext context = ReadContext.ranked(
-                worker.loop(), () -> indexServers(worker), () -> new FeedServers(worker.view(), copies).brokers());
+                worker.loop(),
+                () -> indexServers(worker),
+                () -> FeedServers.of(worker.view(), firstFaults).brokers());
         context.drawOn(memory);
         return context;
     }

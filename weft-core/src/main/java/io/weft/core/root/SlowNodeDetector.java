@@ -18,6 +18,7 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.SlowNodes;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
-    private static final long FIRST_PAUSE_NS = 1_000_000_000L;
     private static final long FIRST_WAIT_NS = 10_000_000_000L;
     private static final long LONGEST_WAIT_NS = 640_000_000_000L;
     private static final int WINDOW_TICKS = 3;
@@ -66,8 +66,8 @@ final class SlowNodeDetector {
     private final RoundTrips trips;
     private final DialCheck dials;
     private final ListenerCheck listeners;
-    private final Backoff handOvers = new Backoff(FIRST_PAUSE_NS, LONGEST_WAIT_NS);
-    private final Backoff disputes = new Backoff(FIRST_PAUSE_NS, FIRST_WAIT_NS);
+    private final Backoff handOvers = new Backoff(Times.HOUSEKEEPING_NS, LONGEST_WAIT_NS);
+    private final Backoff disputes = new Backoff(Times.HOUSEKEEPING_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
     private List<Integer> culprits = List.of();
 
@@ -180,7 +180,8 @@ final class SlowNodeDetector {
     private boolean isStallDue(SlowNodes slow) {
         List<Integer> before = culprits;
         culprits = stalls.culprits(slow.nodes());
-        return !before.containsAll(culprits) || (!culprits.isEmpty() && loop.nowNs() - measuredNs > FIRST_PAUSE_NS);
+        return !before.containsAll(culprits)
+                || (!culprits.isEmpty() && loop.nowNs() - measuredNs > Times.HOUSEKEEPING_NS);
     }
 
     private boolean canDial(Member member) {
@@ -202,7 +203,7 @@ final class SlowNodeDetector {
             disputes.reset();
             return false;
         }
-        boolean due = loop.nowNs() - measuredNs >= disputes.peekNs() - FIRST_PAUSE_NS;
+        boolean due = loop.nowNs() - measuredNs >= disputes.peekNs() - Times.HOUSEKEEPING_NS;
         if (due) {
             disputes.nextNs();
         }
@@ -235,7 +236,7 @@ final class SlowNodeDetector {
     private boolean hasBorneWork(SlowNodes slow, Member found) {
         int turns = slow.findings() / consensus.voters().size();
         long borneNs = stalls.isReported(found.id()) ? loop.nowNs() - listedNs : longestCalmNs;
-        return borneNs >= Backoff.pauseNs(FIRST_PAUSE_NS, LONGEST_WAIT_NS, Math.max(0, turns - 1));
+        return borneNs >= Backoff.pauseNs(Times.HOUSEKEEPING_NS, LONGEST_WAIT_NS, Math.max(0, turns - 1));
     }
 
     private void ping(ClusterView view, SlowNodes slow) {

@@ -12,6 +12,7 @@ import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class StatusReporter {
     private static final long GAP_FOR_EACH_MEMBER_NS = 20_000;
     private static final int MOST_WARNINGS = 64;
-    private static final long LONGEST_WAIT_NS = 500_000_000L;
 
     private final Loop loop;
     private final int node;
@@ -66,7 +66,7 @@ final class StatusReporter {
 
     void onAskReport(Leadership leading, Reply<Status.Report> reply) {
         long waitNs = Math.max(0, nextTurnNs - loop.nowNs());
-        if (waitNs > LONGEST_WAIT_NS) {
+        if (waitNs > Times.SHORT_CALL_NS) {
             reply.fail(Failure.Code.FULL, "the root's leader, which too many nodes are asking for the status");
             return;
         }
