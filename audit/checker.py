@@ -354,6 +354,10 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         if in_order != list(range(len(in_order))) or self.finished and claimed > len(in_order):
             self.fail("resume", f"{histories[0].header['name']} skipped or reordered messages")
         if "-http-" in histories[0].name:
+            for history in histories:
+                for event in history.all("unknown")[:1]:
+                    if not any(other is not history and other.time_of("opening") < event.time for other in histories):
+                        self.fail("fence", f"{history.name} was fenced, and nobody else had opened its name")
             return  # HTTP tells a successor only the count.
         told = set()
         for history in opened:

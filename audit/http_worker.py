@@ -29,8 +29,8 @@ SILENCE_S = 10
 stopping = threading.Event()
 
 
-def insist(nodes: Nodes, target: str, body: str) -> Answer:
-    while (answer := nodes.post(target, body, {}))[0] in TRY_AGAIN:
+def insist(nodes: Nodes, target: str, body: str, **headers: str) -> Answer:
+    while (answer := nodes.post(target, body, headers))[0] in TRY_AGAIN:
         time.sleep(0.05)
     return answer
 
@@ -45,7 +45,7 @@ class Publisher:
 
     def run(self) -> None:
         self.history.event("opening")
-        status, opened = insist(self.nodes, f"/v1/publishers/{self.name}", "")
+        status, opened = insist(self.nodes, f"/v1/publishers/{self.name}", "", **{"Idempotency-Key": self.history.name})
         if status != 200:
             return self.history.event("error", "open", status, opened)
         self.history.event("opened", opened["count"])
@@ -67,8 +67,9 @@ class Publisher:
         draw = self.nodes.random
         topic, key = draw.choice([*GROUP_TOPICS, "notes"]), f"k{draw.randrange(300)}"
         value = f"{message} {'é' * draw.randrange(100)}"
-        self.history.event("send", message, content(topic, key, value), "-", batch)
-        return json.dumps({"topic": topic, "key": key, "value": value})
+        timestamp = time.time_ns() // 10**6
+        self.history.event("send", message, content(topic, key, value), timestamp, batch)
+        return json.dumps({"topic": topic, "key": key, "value": value, "timestamp": timestamp})
 
     def settle_oldest(self) -> None:
         ids, future = self.window.popleft()

@@ -19,6 +19,9 @@ Requests of one publisher overlap, go to any node and are repeated. Only the las
   If the batch has been trimmed, the answer is 410 with its position, since 200 would claim a comparison that was not made.
 - **Which copy won?** Reports name a batch by publisher and sequence. Two rivals through one node could then both be told "ordered". So each has a ticket in the field of the confirmed mark, and the report has that.
 
+The audit found that a client which repeated an open fenced itself: the node went on with the attempt that the client had given up. Its publishers got 76 acknowledgements in a whole run.
+Now an `Idempotency-Key` becomes the open's nonce, and a node replaces only an identity that it saw while the client still waited. A request to delete a name was dropped for the same reason: a late one would lose a count.
+
 Readers see a publisher's identity, so a session is no secret. A node asks the shard once whether the identity is the caller's. It asks as that user, over its connection to itself.
 Opens and joins go the same way, so ownership, rights and shares of limits are checked by the code that checks them for Java.
 
@@ -39,3 +42,8 @@ The node polls on while the client may be far behind in the stream. Three things
 - The first version sought past deleted messages at once. A commit of the last message before them then passed the loss too, though the client had not read the notice. The product simulation found that in its ninth seed. Now the seek waits until all before it is committed.
 
 A heartbeat line on a plain `follow` would break each program that takes every line for a message. Such a stream gets a space, and lines only if it asks.
+
+## Runs
+
+`bench/http-dispatch` has one Python publisher of single messages of 200 bytes to two topics, in batches of 500 through three nodes with f = 1, and a group of three that reads them.
+With all seven processes on four cores of a busy machine, it got 60,000 messages a second, with a p50 of 65 ms and a p99 of 192 ms for 16 batches in flight. Each message was in its place, and came once.

@@ -1,16 +1,19 @@
 package io.weft.client;
 
-import io.weft.client.publish.Options;
-import io.weft.client.publish.PublishLoop;
 import io.weft.client.publish.RelaySender;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
+import io.weft.protocol.publish.OpenWithRepeats;
+import io.weft.protocol.publish.Stamps;
+import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -25,12 +28,29 @@ public final class Gateway {
         weft.contexts().forEach(context -> context.loop().actFor(user, context.ownNode()));
     }
 
-    /** Opens a name, as {@link PublisherBuilder#openAsync} does, and keeps nothing. */
-    public static CompletableFuture<Opened> openName(Weft weft, String name, boolean acceptsRepeats) {
-        Options options =
-                weft.publisher().name(name).acceptRepeats(acceptsRepeats).options();
-        PublishLoop home = weft.nextPublishLoop();
-        return Weft.start(home.loop(), (onOpened, onFailure) -> home.openIdentity(options, onOpened, onFailure));
+    /**
+     * Opens a name, and keeps nothing. Opens with one nonce get one identity. Each attempt replaces only an identity that was seen while the
+     * open was still awaited, so one that its caller has given up fences no later one.
+     */
+    public static CompletableFuture<Opened> openName(
+            Weft weft, String name, long nonce, boolean acceptsRepeats, BooleanSupplier isAwaited) {
+        return open(
+                weft, new OpenPublisher(name, Stamps.nonce(nonce, Stamps.NONE), 0, true), acceptsRepeats, isAwaited);
+    }
+
+    private static CompletableFuture<Opened> open(
+            Weft weft, OpenPublisher attempt, boolean acceptsRepeats, BooleanSupplier isAwaited) {
+        return weft.ask(acceptsRepeats ? new OpenWithRepeats(attempt) : attempt).thenCompose(result -> {
+            if (!(result instanceof OpenPublisher.Conflict conflict)) {
+                return CompletableFuture.completedFuture((Opened) result);
+            } else if (!isAwaited.getAsBoolean()) {
+                throw new WeftException(
+                        Failure.Code.UNAVAILABLE,
+                        "the open was given up, since its sender may have gone: keep the connection open both ways");
+            }
+            OpenPublisher next = new OpenPublisher(attempt.name(), attempt.nonce(), conflict.current(), true);
+            return open(weft, next, acceptsRepeats, isAwaited);
+        });
     }
 
     /** Fails as {@code FENCED} unless the identity is a name's current one, and as {@code DENIED} unless it is this client's user's. */

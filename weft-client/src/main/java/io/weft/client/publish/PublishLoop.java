@@ -78,12 +78,6 @@ public final class PublishLoop implements PipelineHome {
                 onFailure);
     }
 
-    /** On the loop: gets an identity for batches that are relayed. */
-    public void openIdentity(Options options, Consumer<Opened> onOpened, Consumer<Failure> onFailure) {
-        long deadlineNs = loop.nowNs() + options.deliveryTimeoutNs();
-        PublisherIdentity.open(context, options, deadlineNs, identity -> onOpened.accept(identity.opened()), onFailure);
-    }
-
     /** On the loop. It lasts as long as that does. */
     public RelaySender newRelaySender() {
         sharedLinks();

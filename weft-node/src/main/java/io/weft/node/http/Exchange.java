@@ -277,6 +277,11 @@ final class Exchange {
         return state == State.UNANSWERED;
     }
 
+    /** False once the client may have gone. */
+    boolean isAwaited() {
+        return isOpen() && !inputEnded.isDone();
+    }
+
     boolean hasEnded() {
         return ended.isDone();
     }

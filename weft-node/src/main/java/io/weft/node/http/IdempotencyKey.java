@@ -46,6 +46,12 @@ record IdempotencyKey(String text, int sequence) {
                 shorten(sha.digest()).getBytes(UTF_8));
     }
 
+    /** For an open of a name. */
+    long nonce() {
+        return ByteBuffer.wrap(Topics.newSha256().digest((sequence + "\n" + text).getBytes(UTF_8)))
+                .getLong();
+    }
+
     private static String shorten(byte[] digest) {
         return HexFormat.of().formatHex(digest, 0, 16);
     }

@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +86,8 @@ public final class MessagesApi {
         if (isFromWebPage(request.headers())) {
             throw Problem.DENIED.because("web pages may not use this API: call it from your server");
         } else if (path.equals(PATH)) {
-            return isPost(exchange, HttpMethod.GET, "use POST to publish, and GET to read")
+            requireMethod(exchange, "use POST to publish, and GET to read", HttpMethod.GET, HttpMethod.POST);
+            return request.method().equals(HttpMethod.POST)
                     ? new PublishRequest(this, exchange)::start
                     : caller -> new ReadRequest(this, exchange, caller).start();
         } else if (path.startsWith(PUBLISHERS)) {
@@ -94,7 +97,7 @@ public final class MessagesApi {
         if (!commit.matches()) {
             throw Problem.NOT_FOUND.because("there is no such path: use " + GROUPS + "GROUP/commit");
         }
-        isPost(exchange, HttpMethod.POST, "use POST to commit");
+        requireMethod(exchange, "use POST to commit", HttpMethod.POST);
         Query.requireNone(request.uri());
         String group = Query.nameInPath(commit.group(1));
         return new SmallRequest(exchange, (caller, body) -> {
@@ -104,26 +107,25 @@ public final class MessagesApi {
     }
 
     private Consumer<Principal> prepareName(Exchange exchange, String name) {
-        boolean opens = isPost(exchange, HttpMethod.DELETE, "use POST to open a name, and DELETE to forget it");
+        requireMethod(exchange, "use POST to open a name", HttpMethod.POST);
         boolean acceptsRepeats = new Query(exchange.request().uri(), "accept_repeats").flag("accept_repeats");
         return new SmallRequest(exchange, (caller, body) -> {
             requireFormat();
             if (!body.isEmpty()) {
                 throw Problem.INVALID.because("this takes no body: POST messages to " + PATH);
             }
-            return opens ? named.open(caller, name, acceptsRepeats) : named.delete(caller, name);
+            return named.open(caller, name, acceptsRepeats, exchange);
         })::start;
     }
 
-    /** Refuses any method but POST and one other. */
-    private static boolean isPost(Exchange exchange, HttpMethod other, String advice) {
-        HttpMethod method = exchange.request().method();
-        if (!method.equals(HttpMethod.POST) && !method.equals(other)) {
+    private static void requireMethod(Exchange exchange, String advice, HttpMethod... allowed) {
+        if (!List.of(allowed).contains(exchange.request().method())) {
             exchange.answerHeaders()
-                    .set(HttpHeaderNames.ALLOW, other.equals(HttpMethod.POST) ? "POST" : other + ", POST");
+                    .set(
+                            HttpHeaderNames.ALLOW,
+                            Stream.of(allowed).map(HttpMethod::name).collect(Collectors.joining(", ")));
             throw Problem.WRONG_METHOD.because(advice);
         }
-        return method.equals(HttpMethod.POST);
     }
 
     void requireFormat() {

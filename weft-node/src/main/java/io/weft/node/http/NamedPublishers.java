@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and deletes publishers' names, and makes sure that a session is its caller's. They are the same names as in the Java client. */
+/** Opens publishers' names, and makes sure that a session is its caller's. They are the same names as in the Java client. */
 final class NamedPublishers {
     private static final int MOST_CHECKS = 4096;
 
@@ -35,26 +35,19 @@ final class NamedPublishers {
         this.clients = clients;
     }
 
-    CompletableFuture<String> open(Principal caller, String name, boolean acceptsRepeats) {
+    CompletableFuture<String> open(Principal caller, String name, boolean acceptsRepeats, Exchange exchange) {
         checkName(name);
-        return clients.call(caller, client -> Gateway.openName(client, name, acceptsRepeats))
+        long nonce = IdempotencyKey.of(exchange.request().headers())
+                .map(IdempotencyKey::nonce)
+                .orElseGet(loop.random()::nextLong);
+        return clients.call(
+                        caller, client -> Gateway.openName(client, name, nonce, acceptsRepeats, exchange::isAwaited))
                 .handle((opened, thrown) -> {
                     if (thrown != null) {
                         throw notOpened(thrown);
                     }
                     PublisherSession session = new PublisherSession(opened.publisher(), opened.ordered());
                     return "{\"session\":\"" + session.text() + "\",\"count\":" + session.count() + "}";
-                });
-    }
-
-    CompletableFuture<String> delete(Principal caller, String name) {
-        checkName(name);
-        return clients.call(caller, client -> client.deletePublisherNameAsync(name))
-                .handle((done, thrown) -> {
-                    if (thrown != null) {
-                        throw ApiException.ofChange(thrown);
-                    }
-                    return "{}";
                 });
     }
 

@@ -97,9 +97,36 @@ class NamedPublishersTest extends HttpScene {
         expect(200, send(1, next, 4, 1));
         assertThat(valuesInLog()).isEqualTo(numbers(0, 5));
 
-        expect(200, http.call(2, "", "DELETE", "/v1/publishers/caf%C3%A9/1", ""));
+        cluster.await(weft.deletePublisherNameAsync("café/1"));
         expect(409, send(1, next, 5, 1));
         open("caf%C3%A9/1", 0);
+    }
+
+    @Test
+    void anOpenThatItsClientHasGivenUpFencesNoLaterOne() {
+        cluster.machine(3).pause();
+        SimCall abandoned = http.post(3, "/v1/publishers/p", "");
+        cluster.world().run(ofSeconds(3));
+        abandoned.close();
+        String session = open("p", 0);
+        cluster.machine(3).resume();
+        cluster.world().run(ofSeconds(15));
+        expect(200, send(1, session, 0, 1));
+    }
+
+    @Test
+    void repeatsOfAnOpenWithAKeyGetOneSession() {
+        cluster.machine(3).pause();
+        SimCall late = openWithKey(3, "first");
+        JsonNode opened = expect(200, openWithKey(1, "first"));
+        String session = opened.get("session").asText();
+        expect(200, send(1, session, 0, 1));
+        cluster.machine(3).resume();
+        assertThat(expect(200, late)).isEqualTo(opened);
+        expect(200, send(1, session, 1, 1));
+
+        assertThat(expect(200, openWithKey(2, "second")).get("count").asInt()).isEqualTo(2);
+        expect(409, send(1, session, 2, 1));
     }
 
     @Test
@@ -147,7 +174,6 @@ class NamedPublishersTest extends HttpScene {
                 .asText();
         String first = "/v1/messages?sequence=0&session=" + session + "&topic=";
         expect(403, http.call(2, "bank", "POST", "/v1/publishers/p", ""));
-        expect(403, http.call(2, "bank", "DELETE", "/v1/publishers/p", ""));
         expect(403, http.call(2, "bank", "POST", first + "bank", lines(7, 8)));
         expect(403, http.call(2, "shop", "POST", first + "bank", lines(7, 8)));
         cluster.await(weft.admin().topics().use(List.of("shop"), ""));
@@ -192,6 +218,10 @@ class NamedPublishersTest extends HttpScene {
         JsonNode opened = expect(200, http.post(1, "/v1/publishers/" + name, ""));
         assertThat(opened.get("count").asLong()).isEqualTo(count);
         return opened.get("session").asText();
+    }
+
+    private SimCall openWithKey(int node, String key) {
+        return http.call(node, "", "POST", "/v1/publishers/p", "", "Idempotency-Key: " + key);
     }
 
     private SimCall send(int node, String session, int sequence, int messages) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Serves the HTTP API on each node of a simulated cluster, with the production classes from the bytes of a request on. Make it before the start. */
 public final class SimHttp {
@@ -60,11 +62,14 @@ public final class SimHttp {
         return MemberReceipt.parse(receipt).position();
     }
 
-    SimCall call(int node, String token, String method, String target, String body) {
+    SimCall call(int node, String token, String method, String target, String body, String... headers) {
         open.removeIf(SimCall::isOver);
         SimCall call = new SimCall(cluster.world(), servers.get(node));
         open.add(call);
-        call.send(method + " " + target + " HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n", body);
+        call.send(
+                method + " " + target + " HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n"
+                        + Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining()),
+                body);
         return call;
     }
 }
