@@ -146,6 +146,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans |
 | [What limits Kafka's clients at the peak?](kafka-peak.md) | Fetches that waited for the index, while their scans stood still |
 | [How do Kafka's offsets become dense and exact?](dense-offsets.md) | The listener looks up one place in the topic index, and counts what it reads from there |
+| [Which slots does a member get?](ranges-of-slots.md) | As few move as before, in fewer ranges, and a join undoes the last leave |
 | [What gets a stuck group going again?](stuck-groups.md) | A hung member is dropped like a silent one, but only for another that polls. Deliveries are counted before they happen |
 | [How do Kafka's groups work without a lasting coordinator?](kafka-groups.md) | On named offsets, under a fence that only rises |
 | [How is a held Kafka admin call told from a timely one?](kafka-late-changes.md) | By what was done to its topic while its connection was silent |

@@ -344,7 +344,7 @@ public final class Membership {
         };
         GuardedChange.of(
                         home.client(),
-                        revision -> new JoinAt(join, revision, 0, polls.presence(sentNs)),
+                        revision -> new JoinAt(join, revision, 0, polls.presence(sentNs), false),
                         ReadLoop.TIMEOUT_NS)
                 .start(onReply, onFailure);
     }

@@ -14,6 +14,11 @@ import java.util.stream.Collectors;
 final class Balancer {
     private Balancer() {}
 
+    /** Chooses which slots move. Replays follow it too, so a rule never changes once it is released. */
+    interface Rule {
+        void balance(long[] slots, long[] members, Set<Long> finished);
+    }
+
     /**
      * Decides who should own each slot. A member that has finished may never poll again, so it is left with slots that it has not
      * read only if all have finished. The first of them that polls then gets those of the others too.
@@ -21,7 +26,11 @@ final class Balancer {
      * @param members the oldest first
      */
     static void retarget(
-            long[] slots, Collection<GroupMember> members, boolean shared, BiPredicate<GroupMember, Integer> hasRead) {
+            long[] slots,
+            Collection<GroupMember> members,
+            boolean shared,
+            BiPredicate<GroupMember, Integer> hasRead,
+            Rule rule) {
         long[] all = members.stream().mapToLong(member -> member.id).toArray();
         Map<Long, GroupMember> finished = members.stream()
                 .filter(GroupMember::isFinished)
@@ -35,7 +44,7 @@ final class Balancer {
             }
         }
         if (all.length == 0 || (shared && readers.length > 0)) {
-            balance(slots, all, finished.keySet());
+            rule.balance(slots, all, finished.keySet());
         } else {
             Set<Long> present = Arrays.stream(all).boxed().collect(Collectors.toSet());
             long heir = readers.length > 0 ? readers[0] : all[0];
@@ -46,7 +55,7 @@ final class Balancer {
     }
 
     /**
-     * Rewrites each slot's member. With no members, every slot goes to nobody.
+     * The rule of formats before 6. It rewrites each slot's member. With no members, every slot goes to nobody.
      *
      * @param finished those that gain no slot. If there are members, at least one is not among them
      */
@@ -71,7 +80,7 @@ final class Balancer {
     }
 
     /** The slots that do not divide evenly stay with those who have the most. */
-    private static Map<Long, Integer> quotas(long[] slots, long[] members, Set<Long> finished) {
+    static Map<Long, Integer> quotas(long[] slots, long[] members, Set<Long> finished) {
         Map<Long, Integer> counts = new LinkedHashMap<>();
         Arrays.stream(slots).forEach(member -> counts.merge(member, 1, Integer::sum));
         List<Long> mostFirst = Arrays.stream(members)

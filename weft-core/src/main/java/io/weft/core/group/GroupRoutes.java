@@ -137,7 +137,12 @@ public final class GroupRoutes {
                 return;
             }
         }
-        JoinAt join = new JoinAt(at.join().from(sender), at.revision(), 0, located(at.presence(), reply));
+        JoinAt join = new JoinAt(
+                at.join().from(sender),
+                at.revision(),
+                0,
+                located(at.presence(), reply),
+                cluster.view().hasFormat(6));
         ask(cluster, Right.GROUP, join, reply, reply::send);
     }
 

@@ -22,6 +22,7 @@ import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
 import io.weft.protocol.group.GroupMessages.SkipMessage;
+import io.weft.protocol.group.GroupMessages.UseRanges;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Added;
@@ -34,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -94,7 +96,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             List<FinishMember> finished,
             @Added List<OwnGroup> owned,
             @Added List<Uncommitted.Saved> uncommitted,
-            @Added List<PrepareCommit> pending) {}
+            @Added List<PrepareCommit> pending,
+            @Added List<Ranges.Saved> ranges) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -251,6 +254,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             group.note(note);
         } else if (change instanceof CountHandout count) {
             group.count(count);
+        } else if (change instanceof UseRanges) {
+            group.roster.useRanges(List.of());
         } else if (change instanceof SkipMessage skip) {
             group.skip(skip.position());
         } else if (change instanceof LeaveGroup leave) {
@@ -312,7 +317,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 .filter(entry -> entry.getValue().uncommitted.bytes() > 0)
                 .map(entry -> entry.getValue().uncommitted.save(entry.getKey()))
                 .toList();
-        boolean hasExtras = deleted.isShared()
+        List<Ranges.Saved> ranges = new ArrayList<>();
+        withMembers.forEach((name, group) ->
+                Optional.ofNullable(group.roster.ranges()).ifPresent(used -> ranges.add(used.save(name))));
+        boolean hasExtras = !ranges.isEmpty()
+                || deleted.isShared()
                 || !uncommitted.isEmpty()
                 || !finished.isEmpty()
                 || !owned.isEmpty()
@@ -322,7 +331,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
         deleted.save(out);
         if (hasExtras) {
-            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned, uncommitted, pending.all()));
+            Wire.write(
+                    out,
+                    Extras.class,
+                    new Extras(deleted.isShared(), finished, owned, uncommitted, pending.all(), ranges));
         }
     }
 
@@ -347,6 +359,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 addMemory(saved.group(), 1);
             }
             extras.pending().forEach(commit -> pending.apply(new PendingCommits.Held(commit), this));
+            for (Ranges.Saved saved : extras.ranges()) {
+                addMemory(saved.group(), -1);
+                existingOrNew(saved.group()).roster.useRanges(saved.vacated());
+                addMemory(saved.group(), 1);
+            }
             for (FinishMember finish : extras.finished()) {
                 GroupMember member = existingOrNew(finish.group()).member(finish.member());
                 if (member == null) {

@@ -26,6 +26,7 @@ import io.weft.protocol.group.GroupMessages.News;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
+import io.weft.protocol.group.GroupMessages.UseRanges;
 import io.weft.protocol.group.Handout;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
@@ -139,6 +140,11 @@ final class MemberRequests {
             OlderMarks.completion(join, group, bucket.state().revision()).ifPresent(reset -> record(bucket, reset));
             remove(bucket, join.group(), OlderMarks.lapsedEarlier(group, logStart.getAsLong()));
             record(bucket, join);
+            if (at.inRanges()
+                    && join.shared()
+                    && existing(bucket, join.group()).roster.ranges() == null) {
+                record(bucket, new UseRanges(join.group()));
+            }
         }
         heardFrom(bucket, join.group(), join.member()).onPresent(at.presence());
         return existing(bucket, join.group()).assignment(join.member());

@@ -11,6 +11,7 @@ import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -29,6 +30,9 @@ final class Roster {
     private long[] since = {0};
     private boolean shared;
     private long generation;
+
+    /** Null while it follows the rule of formats before 6. */
+    private @Nullable Ranges ranges;
 
     Roster() {}
 
@@ -81,8 +85,18 @@ final class Roster {
         return packed(since);
     }
 
+    @Nullable
+    Ranges ranges() {
+        return ranges;
+    }
+
+    void useRanges(List<Slots> vacated) {
+        ranges = new Ranges(vacated);
+    }
+
     int tableBytes() {
-        return (owners.length + targets.length + since.length) * Long.BYTES;
+        return (owners.length + targets.length + since.length) * Long.BYTES
+                + (ranges == null ? 0 : ranges.memoryBytes());
     }
 
     Assignment assignment(long member, long[] positions) {
@@ -115,11 +129,18 @@ final class Roster {
     void join(JoinGroup join) {
         shared = join.shared();
         members.put(join.member(), new GroupMember(join.member(), join.timeoutMs()));
+        if (ranges != null) {
+            ranges.onJoin(targets, join.member(), isEven());
+        }
         rebalance();
     }
 
     void leave(long member) {
         members.remove(member);
+        ranges = members.isEmpty() ? null : ranges;
+        if (ranges != null) {
+            ranges.onLeave(targets, member, members.size(), isEven());
+        }
         rebalance();
     }
 
@@ -142,7 +163,8 @@ final class Roster {
     private void rebalance() {
         generation++;
         reshape(SlotTables::whole);
-        Balancer.retarget(targets, members(), shared, this::hasRead);
+        Balancer.retarget(
+                targets, members(), shared, this::hasRead, ranges == null ? Balancer::balance : Ranges::balance);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             if (!members.containsKey(owners[slot])) {
                 handOver(slot);
@@ -151,6 +173,11 @@ final class Roster {
         if (members.isEmpty()) {
             reshape(SlotTables::packed);
         }
+    }
+
+    /** A finished member gains no slots, so shares may then differ. */
+    private boolean isEven() {
+        return members().stream().noneMatch(GroupMember::isFinished);
     }
 
     /** Whether a finished member has read a slot to its end. */

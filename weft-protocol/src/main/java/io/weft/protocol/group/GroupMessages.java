@@ -94,20 +94,24 @@ public final class GroupMessages {
     /**
      * A join that is not made if a member has left the group since the revision, or the group has been reset or deleted. Nothing
      * else counts, so commits and other joins never hold it up. Clients before release 3 send the join bare.
+     *
+     * @param inRanges whether the cluster has the format for {@link UseRanges}. The node that takes the request sets it
      */
     @Tag(0x6C1A7E04)
     public record JoinAt(
             JoinGroup join,
             long revision,
             @Added long user,
-            @Added @Nullable Presence presence) implements Creating<Joined>, Guarded {
+            @Added @Nullable Presence presence,
+            @Added boolean inRanges)
+            implements Creating<Joined>, Guarded {
         public JoinAt(JoinGroup join, long revision) {
-            this(join, revision, 0, null);
+            this(join, revision, 0, null, false);
         }
 
         @Override
         public JoinAt forUser(long id) {
-            return new JoinAt(join, revision, id, presence);
+            return new JoinAt(join, revision, id, presence, inRanges);
         }
 
         @Override
@@ -337,6 +341,11 @@ public final class GroupMessages {
     @Sized
     @Tag(0x4B07D2E9)
     public record OwnGroup(String group, long user) implements Change {}
+
+    /** From here on, and while it has members, a group gives out its slots in ranges. Only shards make this change, from format 6 on. */
+    @Sized
+    @Tag(0x39C4F17E)
+    public record UseRanges(String group) implements Change {}
 
     @Tag(0x73B62E28)
     public record LeaveGroup(String group, long member) implements GroupRequest<Done>, Change {}
