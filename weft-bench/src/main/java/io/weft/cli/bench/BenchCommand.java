@@ -35,7 +35,13 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Drives a running cluster through the public client, and checks every answer.",
         abbreviateSynopsis = true,
-        subcommands = {MergeCommand.class, ReplayCommand.class, OrderingCommand.class, ConditionsCommand.class})
+        subcommands = {
+            MergeCommand.class,
+            ReplayCommand.class,
+            OrderingCommand.class,
+            ConditionsCommand.class,
+            TransactionsBenchCommand.class
+        })
 public final class BenchCommand implements Callable<Integer> {
     private static final int PUBLISHERS_FOR_A_THREAD = 5000;
     private static final int RATE_FOR_A_THREAD = 150_000;

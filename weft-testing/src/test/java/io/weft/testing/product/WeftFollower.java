@@ -7,6 +7,8 @@ import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.Transaction;
+import io.weft.client.Transactor;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
@@ -29,6 +31,7 @@ final class WeftFollower extends Follower implements GroupListener {
     private final Function<ReaderBuilder, ReaderBuilder> filter;
     private Weft weft;
     private Reader reader;
+    private Transactor transactor;
     private String bookmark;
     private long storedPosition;
     private long lastPosition;
@@ -55,6 +58,7 @@ final class WeftFollower extends Follower implements GroupListener {
             return false;
         }
         weft = stage.readers();
+        transactor = null;
         reader = null;
         return true;
     }
@@ -173,8 +177,22 @@ final class WeftFollower extends Follower implements GroupListener {
         if (kind == Kind.BOOKMARK) {
             bookmark = reader.bookmark().toString();
             stored.run();
-        } else {
+        } else if (stage.random.nextInt(3) > 0) {
             when(reader.commitAsync(), done -> stored.run());
+        } else if (transactor == null) {
+            when(weft.transactor("member-" + stage.random.nextLong()).openAsync(), opened -> transactor = opened);
+        } else {
+            when(transactor.beginAsync(reader), transaction -> end(transaction, stored));
+        }
+    }
+
+    /** Unless it is committed, the reader goes back as if it had been opened again. */
+    private void end(Transaction transaction, Runnable stored) {
+        account.onResumed();
+        if (stage.random.nextInt(3) == 0) {
+            when(transaction.abortAsync(), done -> stage.note("%s has aborted", account));
+        } else {
+            when(transaction.commitAsync(), run -> stored.run());
         }
     }
 
