@@ -1,6 +1,7 @@
 package io.weft.client;
 
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionMessages.AbortTransaction;
 import io.weft.protocol.transaction.TransactionMessages.ListTransactions;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
@@ -33,13 +34,14 @@ public final class TransactionAdmin {
                 .thenCompose(page -> page.transactions().stream()
                         .filter(open -> open.id().transactor().equals(transactor))
                         .findAny()
-                        .map(this::abort)
+                        .map(open -> abort(open, AbortCause.BY_ADMIN))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 
-    /** It is fenced only if the transactor has gone on. */
-    private CompletableFuture<Optional<OpenTransaction>> abort(OpenTransaction open) {
-        return weft.ask(new AbortTransaction(open.id()))
+    /** For Weft's own use: the same for one that was listed, with the cause that its program is told. */
+    public CompletableFuture<Optional<OpenTransaction>> abort(OpenTransaction open, AbortCause cause) {
+        // It is fenced only if the transactor has gone on.
+        return weft.ask(new AbortTransaction(open.id(), cause))
                 .thenApply(end -> Optional.of(open).filter(same -> end.run() == null))
                 .exceptionallyCompose(thrown ->
                         thrown.getCause() instanceof WeftException failure && failure.code() == Failure.Code.FENCED

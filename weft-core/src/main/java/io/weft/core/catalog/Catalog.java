@@ -10,6 +10,7 @@ import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SegmentUses;
+import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
@@ -357,7 +358,7 @@ public final class Catalog implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
-        freeSpace.forget();
+        freeSpace.beginTerm(new PinWatch(leadership, pins, NodeSettings.address(settings))::onReport);
         new RetentionClock(leadership, root, retention.clockMs()).start();
         new RackWatch(leadership, root).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);

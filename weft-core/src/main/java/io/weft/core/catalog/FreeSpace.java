@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The leader's knowledge of each broker's <em>room</em>: what it can still take, by its {@code retention.bytes} and by its disks. */
 final class FreeSpace {
@@ -23,6 +24,7 @@ final class FreeSpace {
     private final Copies copies;
     private final Retention retention;
     private final Map<Integer, ReportRoom> reports = new TreeMap<>();
+    private Consumer<ReportRoom> onReport = report -> {};
     private Int2LongOpenHashMap closedBytes = new Int2LongOpenHashMap();
 
     /** @param diskBound its disks run out before its {@code retention.bytes}, which does not count the archive's files */
@@ -43,6 +45,7 @@ final class FreeSpace {
     void register(Requests requests) {
         requests.query(ReportRoom.class, report -> {
             reports.put(report.node(), report);
+            onReport.accept(report);
             return new Done();
         });
         requests.command(DeclareFullest.class, command -> {
@@ -51,8 +54,9 @@ final class FreeSpace {
         });
     }
 
-    /** None of this is replicated, so each leader term starts afresh. */
-    void forget() {
+    /** None of this is replicated, so each leader term starts afresh. The listener hears that term's reports. */
+    void beginTerm(Consumer<ReportRoom> listener) {
+        onReport = listener;
         reports.clear();
         closedBytes.clear();
     }

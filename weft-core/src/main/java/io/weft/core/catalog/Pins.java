@@ -3,7 +3,9 @@ package io.weft.core.catalog;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.segment.SegmentInfo;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 
 /**
@@ -35,6 +37,18 @@ final class Pins {
 
     boolean has(long segment) {
         return pinned.containsKey(segment);
+    }
+
+    /** The bytes of a broker's closed segments that would be gone if they were not pinned. */
+    long bytesKeptOn(int node) {
+        long bytes = 0;
+        for (Long2ObjectMap.Entry<Pinned> pin : pinned.long2ObjectEntrySet()) {
+            IntList holders = closed.holders(pin.getLongKey());
+            if (holders != null && holders.contains(node) && isTrimmed(pin.getValue())) {
+                bytes += closed.get(pin.getLongKey()).length();
+            }
+        }
+        return bytes;
     }
 
     void pin(long segment) {
@@ -88,12 +102,16 @@ final class Pins {
         }
     }
 
+    private boolean isTrimmed(Pinned pin) {
+        return pin.mark < retention.floor(SegmentInfo.Kind.BATCHES);
+    }
+
     /** It may still be open, or a recovery may have given it up. */
     private void release(long segment, Pinned pin) {
         if (closed.holders(segment) == null) {
             return;
         }
-        if (pin.mark < retention.floor(SegmentInfo.Kind.BATCHES)) {
+        if (isTrimmed(pin)) {
             closed.drop(segment);
         } else {
             closed.unpin(segment, pin.mark);

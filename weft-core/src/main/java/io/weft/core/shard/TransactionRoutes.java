@@ -61,7 +61,7 @@ public final class TransactionRoutes {
                         abort.bucket(),
                         Shard::isCongested,
                         reply,
-                        shard -> shard.transactions.abortForAdmin(abort.id(), reply)));
+                        shard -> shard.transactions.abortForAdmin(abort.id(), abort.cause(), reply)));
         routes.onRequest(
                 AskDecision.class,
                 (AskDecision ask, Reply<TransactionStatus> reply) -> lane.withOwner(

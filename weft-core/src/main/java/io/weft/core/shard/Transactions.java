@@ -147,10 +147,10 @@ final class Transactions {
         replyDecision(transactor, request.id(), reply);
     }
 
-    void abortForAdmin(TransactionId id, Reply<TransactionEnd> reply) {
+    void abortForAdmin(TransactionId id, AbortCause cause, Reply<TransactionEnd> reply) {
         Transactor transactor = find(id);
         if (transactor != null && isUndecided(transactor, id)) {
-            journal.abort(transactor, AbortCause.BY_ADMIN);
+            journal.abort(transactor, cause);
         }
         replyDecision(transactor, id, reply);
     }

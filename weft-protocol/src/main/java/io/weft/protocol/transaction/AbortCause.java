@@ -20,7 +20,10 @@ public enum AbortCause {
     INCOMPLETE(Code.UNAVAILABLE, "some of its batches were not stored: check `weft status`, then do it again"),
     KEYS_MOVED(Code.FENCED, "its reader's keys had to go to another member of the group: poll again"),
     TOPIC_DELETED(Code.NOT_FOUND, "a topic that it may have published to was being deleted: do it again"),
-    RECOVERED(Code.NOT_FOUND, "the cluster was recovered or restored while it was open");
+    RECOVERED(Code.NOT_FOUND, "the cluster was recovered or restored while it was open"),
+    NO_DISK_SPACE(
+            Code.FULL,
+            "open transactions took half of a broker's free space, and it pinned the most: commit more often, or add disks");
 
     private static final AbortCause[] ALL = values();
 

@@ -96,9 +96,9 @@ public final class TransactionMessages {
         }
     }
 
-    /** An admin's abort of anybody's transaction. */
+    /** An admin's or the root's abort of anybody's transaction. */
     @Tag(0x1E48B7C6)
-    public record AbortTransaction(TransactionId id) implements TransactionRequest<TransactionEnd> {
+    public record AbortTransaction(TransactionId id, AbortCause cause) implements TransactionRequest<TransactionEnd> {
         @Override
         public int bucket() {
             return id.bucket();

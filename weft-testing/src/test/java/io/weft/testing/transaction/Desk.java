@@ -3,7 +3,6 @@ package io.weft.testing.transaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
@@ -11,23 +10,26 @@ import io.weft.client.Transaction;
 import io.weft.client.TransactionAbortedException;
 import io.weft.client.Transactor;
 import io.weft.client.Weft;
-import io.weft.core.store.StoredCopies;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.CatalogMessages;
+import io.weft.core.catalog.Losses;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A simulated cluster with f = 1, and short ways to use transactions on it. Messages are compared by their text. */
 final class Desk {
     final SimCluster cluster;
     Weft weft;
+    private final Supplier<Catalog> catalog;
 
     Desk() {
         this(new SimCluster(1, 1).set("shards", "2"));
@@ -35,6 +37,7 @@ final class Desk {
 
     Desk(SimCluster cluster) {
         this.cluster = cluster;
+        this.catalog = watchCatalog(cluster);
     }
 
     Desk start() {
@@ -130,19 +133,31 @@ final class Desk {
         return await(weft.admin().transactions().list());
     }
 
-    /** The bytes of the copies that the brokers have. */
-    long storedBytes() {
-        try {
-            long bytes = 0;
-            for (SimMachine machine : cluster.machines()) {
-                bytes += StoredCopies.on(machine.disk()).values().stream()
-                        .mapToLong(ByteBuf::readableBytes)
-                        .sum();
-            }
-            return bytes;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** The closed segments that are pinned. */
+    List<Long> pinnedSegments() {
+        return catalog.get().losses().list().stream()
+                .map(Losses.Listed::segment)
+                .filter(segment -> segment.mark() == CatalogMessages.Closed.PINNED)
+                .map(CatalogMessages.Closed::id)
+                .toList();
+    }
+
+    /** Those of the segments that any broker has a file of. A disk's log may have a deleted one's last bytes until it is used again. */
+    List<Long> withFiles(List<Long> segments) {
+        List<String> paths = cluster.machines().stream()
+                .flatMap(node -> node.disk().paths().stream())
+                .toList();
+        return segments.stream()
+                .filter(segment -> paths.stream().anyMatch(path -> path.matches(".*/0*" + segment + "\\D.*")))
+                .toList();
+    }
+
+    /** Gives that of the voter which has applied a command last. Call it before the cluster starts. */
+    static Supplier<Catalog> watchCatalog(SimCluster cluster) {
+        AtomicReference<Catalog> latest = new AtomicReference<>();
+        cluster.onEachRoot(root -> root.inspect(
+                parts -> parts.stream().filter(Catalog.class::isInstance).forEach(part -> latest.set((Catalog) part))));
+        return latest::get;
     }
 
     void restartAll() {

@@ -2,6 +2,7 @@ package io.weft.testing.transaction;
 
 import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Transaction;
 import io.weft.client.TransactionAbortedException;
@@ -10,7 +11,6 @@ import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
 import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
-import io.weft.protocol.wire.Failure;
 import io.weft.testing.recovery.Site;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +27,7 @@ class PinnedSegmentsTest {
     @Test
     void trimsAndALostDiskLeaveWhatIsStagedAndTakeItAfterItsCommit() {
         Transaction open = desk.start().stageKilobytes(transactor(), KILOBYTES);
+        List<Long> pinned = pinnedSegments();
         long start = trimAll();
         for (int node : desk.cluster.ids()) {
             desk.cluster.machine(node).cutPower();
@@ -40,20 +41,19 @@ class PinnedSegmentsTest {
         desk.run(5_000);
 
         assertThat(desk.log(start)).hasSize(KILOBYTES);
-        long before = desk.storedBytes();
         trimAll();
-        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_800L);
+        assertThat(desk.withFiles(pinned)).isEmpty();
     }
 
     @Test
     void anAbortFreesTheSegmentsThatHoldNothingElseWithNoTrim() {
         Transaction open = desk.start().stageKilobytes(transactor(), KILOBYTES);
-        long before = desk.storedBytes();
+        List<Long> pinned = pinnedSegments();
 
         desk.await(open.abortAsync());
         desk.run(5_000);
 
-        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_600L);
+        assertThat(desk.withFiles(pinned)).isEmpty();
     }
 
     @Test
@@ -108,8 +108,8 @@ class PinnedSegmentsTest {
         TransactionId id = desk.open().get(0).id();
         Site site = new Site(desk.cluster);
         site.backUp("backup");
+        List<Long> pinned = pinnedSegments();
         desk.await(open.commitAsync());
-        long before = desk.storedBytes();
 
         site.wipeAll();
         site.restore("backup", 1, 2, 3);
@@ -122,7 +122,10 @@ class PinnedSegmentsTest {
                         .ask(1, new EndTransaction(id, true, 1 + KILOBYTES, List.of()))
                         .cause())
                 .isEqualTo(AbortCause.RECOVERED);
-        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_400L);
+        assertThat(desk.pinnedSegments()).isEmpty();
+        assertThat(desk.withFiles(pinned))
+                .as("besides the one with the committed message")
+                .hasSizeLessThan(2);
         Transactor again = desk.transactor("t");
         assertThat(again.lastCommit()).contains(run);
         desk.await(desk.stage(again, "afterwards").commitAsync());
@@ -160,29 +163,57 @@ class PinnedSegmentsTest {
     }
 
     @Test
-    void oneThatFillsTheDisksIsAbortedAndOthersGoOn() {
+    void theOneThatWouldFillTheDisksIsAbortedBeforeAnyPublishIsRefused() {
+        startWithSmallDisks();
+        Transaction small = desk.stage(desk.transactor("small"), "kept");
+        Transaction large = desk.await(desk.transactor("large").beginAsync());
+
+        assertThatThrownBy(() -> {
+                    for (int megabytes = 0; megabytes < 200; megabytes++) {
+                        large.publish("out", new byte[1 << 20]);
+                        desk.run(500);
+                        desk.publish("plain", List.of("accepted"));
+                    }
+                })
+                .isInstanceOf(TransactionAbortedException.class)
+                .hasMessageContaining("free space");
+
+        desk.run(20_000);
+        assertThat(desk.await(small.commitAsync()).messages()).isOne();
+    }
+
+    @Test
+    void onFullDisksWhatIsStoredCanBeCommittedOrAbortedAndMoreIsRefused() {
+        startWithSmallDisks();
+        Transaction stored = desk.stage(desk.transactor("stored"), "kept");
+        Transaction stuck = desk.stage(desk.transactor("stuck"), "dropped");
+        Transaction growing = desk.stage(desk.transactor("growing"), "dropped");
+        List<String> megabyte = List.of("x".repeat(500_000));
+        assertThatThrownBy(() -> IntStream.range(0, 200).forEach(turn -> desk.publish("plain", megabyte)))
+                .hasMessageContaining("disks are full");
+
+        growing.publish("out", new byte[1 << 20]);
+        desk.assertAborted(growing.commitAsync(), "disks are full");
+        assertThat(desk.await(desk.weft.admin().transactions().abort("stuck"))).isPresent();
+        desk.assertAborted(stuck.commitAsync(), "admin");
+        long position = desk.await(stored.commitAsync()).firstPosition();
+
+        assertThat(Desk.texts(desk.log(position))).containsExactly("kept");
+    }
+
+    private void startWithSmallDisks() {
         desk.cluster.set("segment.bytes", "1MiB").set("disk.reserved.bytes", "16MiB");
         desk.start().publish("plain", List.of("before"));
         desk.cluster
                 .machines()
                 .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (64 << 20)));
-        Transaction open = desk.await(desk.transactor("t").beginAsync());
+    }
 
-        try {
-            for (int megabytes = 0; megabytes < 200; megabytes++) {
-                open.publish("out", new byte[1 << 20]);
-                desk.run(2_000);
-            }
-        } catch (TransactionAbortedException e) {
-            assertThat(e.code()).isEqualTo(Failure.Code.FULL);
-        }
-
-        assertThat(desk.open()).hasSize(1);
-        assertThat(desk.await(desk.weft.admin().transactions().abort("t"))).isPresent();
-        desk.assertAborted(open.commitAsync(), "disks are full");
-        desk.run(10_000);
-        desk.publish("plain", List.of("after"));
-        assertThat(desk.texts()).containsExactly("before", "after");
+    /** Those of {@link #KILOBYTES}. */
+    private List<Long> pinnedSegments() {
+        List<Long> pinned = desk.pinnedSegments();
+        assertThat(desk.withFiles(pinned)).hasSizeGreaterThan(10);
+        return pinned;
     }
 
     private Transactor transactor() {

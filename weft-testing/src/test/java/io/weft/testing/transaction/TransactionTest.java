@@ -95,7 +95,7 @@ class TransactionTest {
                 new EndTransaction(id, true, 1, List.of()),
                 new EndTransaction(id, true, 2, List.of()),
                 new EndTransaction(id, false, 0, List.of()),
-                new AbortTransaction(id))) {
+                new AbortTransaction(id, AbortCause.BY_ADMIN))) {
             assertThat(desk.cluster.ask(1, late).run()).isEqualTo(run);
         }
         assertThat(desk.cluster.ask(1, new OpenTransactor("t", 7, 0, 1_000)).opened())

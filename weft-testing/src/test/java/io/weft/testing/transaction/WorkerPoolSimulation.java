@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -46,9 +47,7 @@ public final class WorkerPoolSimulation implements SimClients {
     private final SimWorld world;
     private final List<Worker> workers = new ArrayList<>();
     private final List<Message> log = new ArrayList<>();
-    /** That of the voter which has applied a command last. */
-    private Catalog catalog;
-
+    private final Supplier<Catalog> catalog;
     private Weft observer;
     private Publisher source;
     private int sent;
@@ -59,8 +58,7 @@ public final class WorkerPoolSimulation implements SimClients {
         random = new SplittableRandom(~seed);
         cluster = Simulation.shape(seed, random);
         world = cluster.world();
-        cluster.onEachRoot(root -> root.inspect(
-                parts -> parts.stream().filter(Catalog.class::isInstance).forEach(part -> catalog = (Catalog) part)));
+        catalog = Desk.watchCatalog(cluster);
     }
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
@@ -178,7 +176,7 @@ public final class WorkerPoolSimulation implements SimClients {
     /** Each worker's next open has aborted what it had left. */
     private void checkNothingIsPinned() {
         assertThat(cluster.await(observer.admin().transactions().list())).isEmpty();
-        assertThat(catalog.hasPins()).as("pins are left").isFalse();
+        assertThat(catalog.get().hasPins()).as("pins are left").isFalse();
     }
 
     private Map<Byte, List<Long>> byKey(String topic, Function<Message, Long> input) {
