@@ -9,7 +9,7 @@ A verdict comes from reading both versions, unless it names a run.
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
 | `RepairRoomTest.repairThatLacksRoomIsShownAndGoesOnAsRoomComes` | Its last step gave 600 KiB, and expected every copy. Repair leaves a sixteenth of what a broker holds, so the last copy needs 615 to 635 KiB, by the run. It passed by 911 bytes whenever the broker's count was four copies behind (2,186,100 bytes for 2,435,940) | Wrong, as a trace of each copy confirmed. The first replacement gave 664 KiB, which is more than needed. It now gives 640 |
-| `ReturnGateTest.aNodeThatIsDownKeepsNoOtherUnreadyNotEvenOneThatRestarts` | It asked for 200 from a broker that restarts while a dead one's copies are being repaired, which [loses data](bugs/ready-ignores-replacement-under-new-id.md). Now running nodes stay ready, the restarted one waits for the repair, and after a full restart only one waits | Not yet checked |
+| `ReturnGateTest.aNodeThatIsDownKeepsNoOtherUnreadyNotEvenOneThatRestarts` | It asked for 200 from a broker that restarts while a dead one's copies are being repaired, which [loses data](bugs/ready-ignores-replacement-under-new-id.md). Now running nodes stay ready, the restarted one waits for the repair, and after a full restart only one waits | Wrong: its 200 lets a rollout stop the holder of a last copy. As strict for running nodes, and stricter in that the repair must end. It gives up the restarted node's early 200 by design |
 | `RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` | It was expected to fail, and contradicts `aLateVoterMayTakeTheOldHost`. Now the operator is asked about exactly that key, and revokes it | As strict as both allow. The key no longer ends by itself |
 
 ## [A key has one history](one-history.md)
@@ -78,6 +78,11 @@ A verdict comes from reading both versions, unless it names a run.
 | Test | What it asks now | Verdict |
 | --- | --- | --- |
 | `HttpRepeatsTest`, `SubstituteSizeTest` | Expected failures pass, and check the answer and the plan's bytes too | Stricter |
+| `LostAnswersTest.norIsAMembersCommit` | It also mutes the new heartbeat, `KeepPresent` | As strict. The member would not be dropped otherwise, and the assertions are unchanged |
+| `LateCopiesTest` | `KeepPresent` and `DescribeMembers` count as storing nothing, and need no case | As strict for the old requests. `KeepPresent` can have a member dropped as hung, so it is more than a read. Its number keeps a late copy from replacing a newer one, but only until the shard moves, and no case here replays it. That could cost a rejoin, and no message |
+| `RisingFloorsTest.andALateSeek` | Every kept message, where it wanted one and was expected to fail | Stricter |
+| `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | 1.25 copies with relays too, where it allowed 1.5 | Stricter |
+| `KafkaFetchTest.onceHalfIsSpentOnlyThoseThatReadQuicklyGetLargeResponses` | A quick consumer gets as much as with no shortage, which is over the half that it asked before | Stricter |
 | `ArchiveFileTest` | Rows carry the new flag, and keys may be scattered | Stricter |
 | The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Run: seeds 4 and 6 catch them |
 
@@ -85,4 +90,4 @@ A verdict comes from reading both versions, unless it names a run.
 
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
-| `ReturnedMemoryTest.aCancelledPullCountsWhileTheCacheKeepsItsDemand` | It used the bare pull of 0.3, which made a demand at once. A subscription that is cancelled at once makes none. Now each of 500 lives for 4 ms, and four fifths must still be refused | Not yet checked |
+| `ReturnedMemoryTest.aCancelledPullCountsWhileTheCacheKeepsItsDemand` | It used the bare pull of 0.3, which made a demand at once. A subscription that is cancelled at once makes none. Now each of 500 lives for 4 ms, and four fifths must still be refused | Outdated, since its message is gone. As strict: the same share and the same return to zero. Two pulls fill the share, so a server that freed one at its cancel would refuse none. The burst is left to the test before it |
