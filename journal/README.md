@@ -132,6 +132,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Who knows which losses a reader has accepted?](accepted-losses.md) | Each slot's position, which a group commits with its marks |
 | [Where does a reset to the start lead?](pending-resets.md) | The next member works that out for its own topics |
 | [What does a delivered byte cost in 0.5?](cost-of-readers.md) | Several times what TCP takes, since work is done for each reader that could be done once |
+| [What does a frame cost a subscribed client?](cost-of-a-frame.md) | Mostly wake-ups, so the thread that polls runs the loop while it waits |
 | [Why do late readers lose ground?](late-readers.md) | Their budget yields to any delay, charges what is scanned, and judges the bytes' age |
 | [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads sort it once into blocks, and whatever is sent names what it covers. Designed and modelled, not built |
 

@@ -9,7 +9,7 @@ frame by copying what each read brought, and its usual loop has no "end of the t
 
 ### What was built
 
-- The loop is Netty's `ManualIoEventLoop`, driven by our own turn.
+- The loop was Netty's `ManualIoEventLoop`, driven by our own turn. [One that can change threads](cost-of-a-frame.md) has replaced it.
 - Small frames are slices of one slab for each loop. A large frame is read straight into its own buffer, with the next
   header, so that the next one can be too.
 - A node's connections to itself pass buffers between loops.

@@ -199,7 +199,7 @@ public final class Reader implements AutoCloseable {
         watched = false;
         seeker.forgetTold();
         try {
-            while (true) {
+            for (boolean waited = false; ; waited = true) {
                 adoptAssignment();
                 announcer.hold(owned.slots());
                 announcer.rethrow();
@@ -217,20 +217,16 @@ public final class Reader implements AutoCloseable {
                 delivery.checkEnding(held || leaseless);
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
                 long patienceNs = supply.checkGroupAnswers(leaseless, held);
-                if (leftNs <= 0 || !await(Math.min(leftNs, patienceNs), waits || held)) {
+                if (leftNs <= 0 && !waited) {
+                    inbox.recallLoop();
+                }
+                if (leftNs <= 0 || !polls.await(inbox, Math.min(leftNs, patienceNs), waits || held)) {
                     return 0;
                 }
             }
         } finally {
             polling = false;
         }
-    }
-
-    private boolean await(long timeoutNs, boolean held) {
-        polls.setWaiting(true);
-        boolean goOn = inbox.await(timeoutNs, held);
-        polls.setWaiting(false);
-        return goOn;
     }
 
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */
@@ -387,7 +383,7 @@ public final class Reader implements AutoCloseable {
 
     /**
      * For an event loop, which polls with a timeout of zero: has a task run whenever a poll may have become worth while.
-     * It runs on one of the client's threads, so it should only wake that loop.
+     * It runs on one of the client's threads, or within a poll that waits, so it should only wake that loop.
      */
     public void onNews(Runnable wake) {
         onNews = wake;

@@ -170,6 +170,7 @@ public final class Weft implements AutoCloseable {
     /** The same for several messages of one key, or with headers or a timeout. */
     public CompletableFuture<Decision> publishIf(ConditionalBatch batch) {
         checkOpen();
+        contexts.get(0).loop().neverLend();
         return conditions.start(batch);
     }
 
@@ -318,7 +319,9 @@ public final class Weft implements AutoCloseable {
 
     PublishLoop nextPublishLoop() {
         checkOpen();
-        return publishLoops.get(Math.floorMod(nextPublishLoop.getAndIncrement(), publishLoops.size()));
+        int number = Math.floorMod(nextPublishLoop.getAndIncrement(), publishLoops.size());
+        contexts.get(number).loop().neverLend();
+        return publishLoops.get(number);
     }
 
     ReadLoop nextReadLoop() {

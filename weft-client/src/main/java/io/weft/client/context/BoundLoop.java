@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class BoundLoop implements Loop {
     private final Consumer<String> onStranger;
     private final Set<CompletableFuture<Failure>> openCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
+    private volatile boolean callsBack;
 
     /** Where all that is for the {@code FRONT} service goes, if this loop acts for a user. */
     private @Nullable Endpoint usersFront;
@@ -53,6 +55,11 @@ public final class BoundLoop implements Loop {
     public void onStopped() {
         stopped = true;
         openCalls.forEach(call -> call.complete(FrontCalls.CLOSED));
+    }
+
+    /** From any thread, before a publisher's first task: from now on the loop may run the application's callbacks at any time. */
+    public void neverLend() {
+        callsBack = true;
     }
 
     /** For a client within a node, before its first request. */
@@ -105,6 +112,27 @@ public final class BoundLoop implements Loop {
     @Override
     public Timer schedule(long delayNs, Runnable task) {
         return loop.schedule(delayNs, task);
+    }
+
+    /** The application's callbacks run only on the client's own threads. */
+    @Override
+    public void lend(@Nullable Runnable onLent) {
+        loop.lend(callsBack || !openCalls.isEmpty() ? null : onLent);
+    }
+
+    @Override
+    public boolean borrow(Runnable onLent, BooleanSupplier isDone, long timeoutNs) {
+        return loop.borrow(onLent, isDone, timeoutNs);
+    }
+
+    @Override
+    public boolean isLent() {
+        return loop.isLent();
+    }
+
+    @Override
+    public void recall() {
+        loop.recall();
     }
 
     private final class Guard implements Receiver {

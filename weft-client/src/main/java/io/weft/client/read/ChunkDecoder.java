@@ -18,7 +18,16 @@ final class ChunkDecoder {
 
     /** Throws {@link MalformedException} if the frame is damaged. */
     ReadChunk decode(Chunks.Header header, ByteBuf items) {
-        ByteBuf buffer = ReadChunk.keep(items);
+        return decode(header, items, false);
+    }
+
+    /**
+     * The same, with no copy if it can do without.
+     *
+     * @param alone whether the loop receives for this reader alone, so that a slice holds on to nobody else's bytes
+     */
+    ReadChunk decode(Chunks.Header header, ByteBuf items, boolean alone) {
+        ByteBuf buffer = alone ? items.retainedSlice() : ReadChunk.keep(items);
         ReadChunk chunk = new ReadChunk(header.first(), header.end(), header.items(), List.of(buffer));
         try {
             fill(chunk, buffer);

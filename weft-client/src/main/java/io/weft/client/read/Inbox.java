@@ -1,6 +1,8 @@
 package io.weft.client.read;
 
+import io.netty.util.internal.PlatformDependent;
 import io.weft.protocol.group.GroupMessages.Assignment;
+import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a reader's loop leaves things for the application's thread. Its sources bound what it holds. Each seek or new
  * assignment begins a new round, and whatever still arrives for an older round is dropped.
+ *
+ * <p>A thread that waits here runs the loop itself while that is {@linkplain Lending lent}.
  */
 public final class Inbox {
+    /** Has the thread that waits try for the loop. */
+    final Runnable onLent = this::rouse;
+
     private final ArrayDeque<ReadChunk> chunks = new ArrayDeque<>();
     private final Runnable onSignal;
     private @Nullable ExpansionRoom expansionRoom;
@@ -28,6 +35,12 @@ public final class Inbox {
 
     private boolean news;
     private boolean woken;
+    private volatile @Nullable Loop loop;
+
+    /** The thread in {@link #await}, unless it is virtual. In the loop it would hold on to its carrier. */
+    private @Nullable Thread waiter;
+
+    private boolean borrowing;
 
     public Inbox() {
         this(() -> {});
@@ -38,7 +51,8 @@ public final class Inbox {
         this.onSignal = onSignal;
     }
 
-    synchronized void expandIn(@Nullable ExpansionRoom room) {
+    synchronized void fillFrom(Loop home, @Nullable ExpansionRoom room) {
+        loop = home;
         expansionRoom = room;
     }
 
@@ -110,8 +124,35 @@ public final class Inbox {
 
     synchronized void signal() {
         news = true;
-        notifyAll();
+        wakeWaiter();
         onSignal.run();
+    }
+
+    /** Whether a thread waits that could run the loop, and would find no more than some bytes. */
+    synchronized boolean isAwaitedWithin(int bytes) {
+        return waiter != null
+                && (chunks.isEmpty() || endWithin(bytes) == chunks.getLast().endPosition());
+    }
+
+    private synchronized void rouse() {
+        news = true;
+        notifyAll();
+    }
+
+    private void wakeWaiter() {
+        if (!borrowing) {
+            notifyAll();
+        } else if (waiter != Thread.currentThread()) {
+            recallLoop();
+        }
+    }
+
+    /** For a poll that ends without having waited. Its application would otherwise starve beside a lent loop. */
+    public void recallLoop() {
+        Loop home = loop;
+        if (home != null) {
+            home.recall();
+        }
     }
 
     public synchronized int newRound() {
@@ -175,7 +216,7 @@ public final class Inbox {
 
     public synchronized void wakeup() {
         woken = true;
-        notifyAll();
+        wakeWaiter();
     }
 
     /**
@@ -183,13 +224,33 @@ public final class Inbox {
      *
      * @param held whether the reader may not take the chunks that are here
      */
-    public synchronized boolean await(long timeoutNs, boolean held) {
+    public boolean await(long timeoutNs, boolean held) {
+        Loop home = loop;
+        boolean borrowed = beginWait() && home != null && home.borrow(onLent, () -> hasArrived(held), timeoutNs);
+        return endWait(borrowed ? 0 : timeoutNs, held);
+    }
+
+    private synchronized boolean beginWait() {
+        borrowing = !PlatformDependent.isVirtualThread(Thread.currentThread());
+        waiter = borrowing ? Thread.currentThread() : null;
+        return borrowing;
+    }
+
+    private synchronized boolean hasArrived(boolean held) {
+        return news || woken || (!held && !chunks.isEmpty());
+    }
+
+    private synchronized boolean endWait(long timeoutNs, boolean held) {
+        borrowing = false;
         try {
-            if (!news && !woken && (held || chunks.isEmpty())) {
+            if (!hasArrived(held)) {
                 TimeUnit.NANOSECONDS.timedWait(this, timeoutNs);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+        waiter = null;
+        if (Thread.currentThread().isInterrupted()) {
             return false;
         }
         boolean goOn = !woken;

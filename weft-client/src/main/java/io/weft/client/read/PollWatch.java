@@ -25,8 +25,15 @@ public final class PollWatch {
         worked.setOpaque(true);
     }
 
-    /** A poll that waits for messages counts for as long as it does. */
-    public void setWaiting(boolean inPoll) {
+    /** See {@link Inbox#await}. A poll that waits for messages counts for as long as it does. */
+    public boolean await(Inbox inbox, long timeoutNs, boolean held) {
+        setWaiting(true);
+        boolean goOn = inbox.await(timeoutNs, held);
+        setWaiting(false);
+        return goOn;
+    }
+
+    void setWaiting(boolean inPoll) {
         onWork();
         waiting = inPoll;
     }

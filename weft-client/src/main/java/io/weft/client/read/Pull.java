@@ -133,7 +133,8 @@ public final class Pull implements ChunkSource {
         if (cost == 0) {
             return;
         }
-        ReadChunk chunk = decoder.decode(header, items);
+        ReadChunk chunk = decoder.decode(header, items, client.loop().isLent());
+        chunk.markPulled();
         hasDelivered |= chunk.batches() > 0;
         creditBytes -= cost;
         nextPosition = header.end();

@@ -26,6 +26,7 @@ public final class ReadChunk {
     /** For a part of a {@link SharedChunk}, whose buffers it only borrows: that one's mark. */
     private long mark = UNSHARED;
 
+    private boolean pulled;
     private Runnable onRelease = () -> {};
     private @Nullable Survivors survivors;
 
@@ -117,6 +118,15 @@ public final class ReadChunk {
             earlier.run();
             task.run();
         };
+    }
+
+    void markPulled() {
+        pulled = true;
+    }
+
+    /** Whether a feed server has sent it as one frame. */
+    boolean isPulled() {
+        return pulled;
     }
 
     void siftBy(Survivors inFiles) {

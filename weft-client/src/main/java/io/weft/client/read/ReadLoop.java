@@ -42,6 +42,7 @@ public final class ReadLoop {
     private static final long REFRESH_NS = 2_000_000_000L;
     private static final int MAX_WORKERS = 8;
 
+    final Lending lending;
     private final ClientContext client;
     private final ReadContext context;
     private final List<ReadContext> workers = new ArrayList<>();
@@ -71,9 +72,11 @@ public final class ReadLoop {
             ClientContext client,
             AtomicReference<List<String>> servers,
             AtomicInteger firstLane,
+            AtomicInteger subscriptions,
             List<SharedTail> tails,
             int number) {
         this.tails = tails;
+        this.lending = new Lending(client.loop(), subscriptions);
         this.fanouts = Stream.of(RelayUse.values())
                 .map(use -> new Fanout(client.loop(), () -> !isInNode()))
                 .toList();
@@ -93,9 +96,10 @@ public final class ReadLoop {
     public static List<ReadLoop> of(List<ClientContext> clients) {
         AtomicReference<List<String>> servers = new AtomicReference<>(List.of());
         AtomicInteger firstLane = new AtomicInteger(-1);
+        AtomicInteger subscriptions = new AtomicInteger();
         List<SharedTail> tails = new ArrayList<>();
         List<ReadLoop> loops = IntStream.range(0, clients.size())
-                .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, tails, number))
+                .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, subscriptions, tails, number))
                 .toList();
         for (RelayUse use : RelayUse.values()) {
             tails.add(new SharedTail(loops.get(0), use));

@@ -81,7 +81,7 @@ public final class Subscription implements ChunkSource.Listener {
         this.to = to;
         this.inbox = inbox;
         this.round = inbox.newRound();
-        inbox.expandIn(home.expansionRoom());
+        inbox.fillFrom(home.loop(), home.expansionRoom());
         this.tail = to == Long.MAX_VALUE ? home.sharedTail(options.relays()) : null;
     }
 
@@ -129,8 +129,10 @@ public final class Subscription implements ChunkSource.Listener {
 
     @Override
     public void onChunk(ReadChunk chunk) {
+        boolean pulled = chunk.isPulled();
         deliver(chunk);
         handOver();
+        home.lending.decide(pulled, inbox);
         wake();
         if (nextPosition >= to) {
             stop();
@@ -272,6 +274,7 @@ public final class Subscription implements ChunkSource.Listener {
             return;
         }
         counted = true;
+        home.lending.count(1);
         if (tail != null) {
             tail.count(1);
         }
@@ -466,6 +469,7 @@ public final class Subscription implements ChunkSource.Listener {
         if (counted && tail != null) {
             tail.count(-1);
         }
+        home.lending.count(counted ? -1 : 0);
         counted = false;
         if (archived != null) {
             archived.close();

@@ -2,12 +2,14 @@ package io.weft.protocol.net;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread with its clock and its connections. A state machine lives on one loop and takes no locks.
  *
- * <p>Only {@link #execute}, {@link #nowNs}, {@link #wallMs} and {@link #allocator} may be called from another thread.
+ * <p>Only {@link #execute}, {@link #nowNs}, {@link #wallMs}, {@link #allocator}, {@link #borrow} and {@link #recall} may be called from another thread.
  * On a node, an exception that escapes a task stops the process, since its state can no longer be trusted.
  */
 public interface Loop extends Executor {
@@ -45,6 +47,32 @@ public interface Loop extends Executor {
     default Timer every(long periodNs, Runnable task) {
         return new RepeatingTimer(this, periodNs, task);
     }
+
+    /**
+     * Offers the turns after this one to a thread that would only wait for them, or with null takes that back. The next task from
+     * {@link #execute} ends the offer too, and runs on the loop's own thread. A loop need not ever lend itself.
+     *
+     * @param onLent runs once the loop's own thread has stepped aside
+     */
+    default void lend(@Nullable Runnable onLent) {}
+
+    /**
+     * Runs a lent loop on the caller's thread, until a condition holds, the time is up, the thread is interrupted or the offer ends.
+     * Returns false, at once, if the loop is not to be had. Another thread that makes the condition true must {@link #recall} it.
+     *
+     * @param onLent the one that was given to {@link #lend}, so that an offer has one taker
+     */
+    default boolean borrow(Runnable onLent, BooleanSupplier isDone, long timeoutNs) {
+        return false;
+    }
+
+    /** Whether it is on offer or borrowed. */
+    default boolean isLent() {
+        return false;
+    }
+
+    /** Has a lent loop go back to its own thread. */
+    default void recall() {}
 
     /** A scheduled task. */
     interface Timer {

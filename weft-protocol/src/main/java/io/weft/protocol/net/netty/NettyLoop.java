@@ -2,7 +2,6 @@ package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
-import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.weft.protocol.net.Connection;
@@ -10,19 +9,24 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.time.Times;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Loop} on a real thread. A turn reads the sockets that are ready, then runs timers, tasks and the work that was
  * left for the end of the turn, and last writes to each connection once.
  *
  * <p>Input comes before timers, so a loop that was held up sees what arrived meanwhile before it times anything out.
+ *
+ * <p>While it is {@linkplain #lend lent}, a guest takes the same turns, but without the tasks.
  */
 public final class NettyLoop implements Loop {
     private static final int TASKS_PER_TURN = 1024;
@@ -35,7 +39,8 @@ public final class NettyLoop implements Loop {
 
     private final Transport transport;
     private final Thread thread;
-    private final ManualIoEventLoop io;
+    private final Baton baton;
+    private final SocketLoop io;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
@@ -44,6 +49,7 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Slab slab = new Slab();
+    private volatile @Nullable Runnable onLent;
     private boolean endingTurn;
     private boolean stopping;
 
@@ -51,17 +57,13 @@ public final class NettyLoop implements Loop {
         this.transport = transport;
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(true);
-        io = new ManualIoEventLoop(thread, Sockets.handlers()) {
-            @Override
-            protected boolean canBlock() {
-                return tasks.isEmpty() && afterTurn.isEmpty() && flushes.isEmpty();
-            }
-        };
+        baton = new Baton(thread);
+        io = new SocketLoop(baton, this::hasNoWork);
     }
 
-    /** Whether the caller is this loop's thread. */
+    /** Whether the caller runs this loop now. */
     public boolean isCurrent() {
-        return Thread.currentThread() == thread;
+        return baton.isWith(Thread.currentThread());
     }
 
     /** Has the name and the present stack of its thread, for a log. */
@@ -100,7 +102,7 @@ public final class NettyLoop implements Loop {
     public void execute(Runnable task) {
         tasks.add(task);
         if (!isCurrent()) {
-            io.wakeup();
+            io.wake();
         }
     }
 
@@ -139,6 +141,62 @@ public final class NettyLoop implements Loop {
                 : LocalConnection.open(this, own, endpoint, receiver);
     }
 
+    /** Netty's handler for NIO would swallow a guest's interrupt. */
+    @Override
+    public void lend(@Nullable Runnable whenLent) {
+        requireCurrent();
+        onLent = Sockets.usesEpoll() ? whenLent : null;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean borrow(Runnable whenLent, BooleanSupplier isDone, long timeoutNs) {
+        if (onLent != whenLent || !staysLent() || !baton.take()) {
+            return false;
+        }
+        try {
+            long beganNs = nowNs();
+            for (long tookNs = 0;
+                    tookNs < timeoutNs
+                            && onLent != null
+                            && tasks.isEmpty()
+                            && !isDone.getAsBoolean()
+                            && !Thread.currentThread().isInterrupted();
+                    tookNs = nowNs() - beganNs) {
+                // While frames come often, timers run with them. No interrupt ends the wait itself.
+                io.serve(Baton.BRIEF_NS - tookNs, Math.min(Times.TICK_NS, timeoutNs - tookNs));
+                endTurn();
+            }
+        } finally {
+            onLent = hasNoWork() ? onLent : null;
+            baton.putDown();
+            if (!staysLent()) {
+                baton.recallIfIdle();
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public boolean isLent() {
+        return onLent != null;
+    }
+
+    @Override
+    public void recall() {
+        if (isLent()) {
+            execute(() -> {});
+        }
+    }
+
+    private boolean staysLent() {
+        return onLent != null && tasks.isEmpty() && !io.hasTasks();
+    }
+
+    private boolean hasNoWork() {
+        return tasks.isEmpty() && afterTurn.isEmpty() && flushes.isEmpty();
+    }
+
     Transport transport() {
         return transport;
     }
@@ -171,7 +229,7 @@ public final class NettyLoop implements Loop {
 
     void awaitStop() {
         try {
-            if (!isCurrent()) {
+            if (Thread.currentThread() != thread) {
                 thread.join(STOP_TIMEOUT_MS);
             }
         } catch (InterruptedException e) {
@@ -188,22 +246,32 @@ public final class NettyLoop implements Loop {
 
     private void run() {
         Runnable turn = this::turn;
+        io.begin();
         while (!stopping) {
             guarded(turn);
+            Runnable lent = onLent;
+            if (lent != null && hasNoWork() && !stopping) {
+                baton.putDown();
+                guarded(lent);
+                baton.awaitReturn(() -> !staysLent());
+                onLent = null;
+            }
         }
-        io.shutdownGracefully(0, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        while (!io.isTerminated()) {
-            io.runNow();
-        }
+        io.end();
         slab.release();
     }
 
     private void turn() {
-        io.run(0, SHARE_OF_TURN_NS);
+        io.serve(0, SocketLoop.FOR_EVER);
         long endNs = nowNs() + SHARE_OF_TURN_NS;
         for (int left = TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && nowNs() - endNs < 0; left--) {
+            onLent = null;
             guarded(tasks.remove());
         }
+        endTurn();
+    }
+
+    private void endTurn() {
         endingTurn = true;
         for (int round = 0; round < ROUNDS_PER_TURN && !afterTurn.isEmpty(); round++) {
             runSome(afterTurn, afterTurn.size());
