@@ -47,7 +47,7 @@ final class InterestTable {
     private static final long HEAVY_BYTES_PER_S = SERVER_BYTES_PER_S / 4;
 
     /** What a reader counts for besides its bytes, since each gets its own frames. */
-    private static final long READER_BYTES_PER_S = 1 << 20;
+    private static final long READER_BYTES_PER_S = 8 << 20;
 
     private static final long MOST_REPORTED = 1L << 40;
 
@@ -129,10 +129,9 @@ final class InterestTable {
                 .mapToLong(each -> get(bytesByServer, each))
                 .average()
                 .orElse(0);
-        double limit = Math.max(SERVER_BYTES_PER_S, 1.2 * meanLoad + load);
+        double limit = Math.max(SERVER_BYTES_PER_S, 1.35 * meanLoad + load);
         String server = heads(interest.filter(), plan.ring()).stream()
-                .filter(each -> get(bytesByServer, each) + load
-                        <= (each.equals(interest.server()) ? (1 + leeway) / 2 : 1) * limit)
+                .filter(each -> get(bytesByServer, each) + load <= (each.equals(interest.server()) ? 1.1 : 1) * limit)
                 .findFirst()
                 .orElse("");
         boolean subscribed = limited || (interest.maySubscribe() && pays(interest, plan, leeway));
