@@ -100,7 +100,7 @@ groups:
           summary: "Node {{ $labels.node }} takes {{ $value | humanizeDuration }} in the stage '{{ $labels.stage }}'. See `weft status`."
 
       - alert: WeftNodeNeedsAttention
-        expr: max by (job, node, kind) (weft_cluster_warning)
+        expr: max by (job, node, kind) (weft_cluster_warning) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

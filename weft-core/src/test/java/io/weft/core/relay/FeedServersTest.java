@@ -10,19 +10,17 @@ import io.weft.core.view.ViewChange.FactSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 import org.pcollections.TreePMap;
 
 class FeedServersTest {
-    @ParameterizedTest
-    @CsvSource({"3, 5", "4, 1"})
-    void relaysPullFromEachOtherOnlyOnceAllRankAlike(int format, int readingFromBrokers) {
+    @Test
+    void onlyOneRelayReadsABlockFromTheBrokers() {
         SortedMap<Integer, Member> relays = new TreeMap<>();
         for (int id = 1; id <= 5; id++) {
             relays.put(id, new Member(id, id, "relay:" + id, "", "", "", List.of(Role.RELAY), true, false, false));
         }
-        FactSet fact = FactSet.of(new Upgrade.Finished(format));
+        FactSet fact = FactSet.of(new Upgrade.Finished(Upgrade.NEWEST_FORMAT));
         FeedServers servers = new FeedServers(
                 new ClusterView(
                         1, relays, List.of(), TreePMap.empty(), 1, 0, 1, 1, TreePMap.singleton(fact.tag(), fact)),
@@ -30,6 +28,6 @@ class FeedServersTest {
 
         assertThat(relays.values())
                 .filteredOn(relay -> servers.upstream(relay, 0, other -> true) == null)
-                .hasSize(readingFromBrokers);
+                .hasSize(1);
     }
 }

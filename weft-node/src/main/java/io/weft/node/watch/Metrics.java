@@ -103,6 +103,9 @@ public final class Metrics {
                 Tags tags = Tags.of("node", String.valueOf(slow.node()), "stage", slow.stage());
                 constant(registry, "weft.cluster.slow.stage.seconds", tags, slow.delayMs() / 1e3);
             }
+            if (report.warnings().isEmpty()) {
+                constant(registry, "weft.cluster.warning", Tags.of("node", "", "kind", ""), 0);
+            }
             for (Status.Warning warning : report.warnings()) {
                 Tags tags = Tags.of("node", String.valueOf(warning.node()), "kind", warning.kind());
                 constant(registry, "weft.cluster.warning", tags, 1);
