@@ -79,20 +79,15 @@ public final class NodeProcess {
         host.listen(gate);
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
+        MessagesApi messages = new MessagesApi(host, node);
         host.serveHttp(new HttpHandler(
-                site,
-                new MessagesApi(host, node),
-                host.historyGate(),
-                gate,
-                host.acceptLoop(),
-                host::admitHttp,
-                exposure(configuration)));
+                site, messages, host.historyGate(), gate, host.acceptLoop(), host::admitHttp, exposure(configuration)));
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);
         LogOutput.install();
         node.start();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site, messages), "stop"));
         LOG.info(
                 "Node {} of cluster {} listens on {}",
                 host.settings().get(NodeSettings.NODE_ID),
@@ -127,10 +122,10 @@ public final class NodeProcess {
                 : HttpHandler.Exposure.INSECURE;
     }
 
-    private static void stop(Node node, Site site) {
+    private static void stop(Node node, Site site, MessagesApi messages) {
         site.onStopping();
         CountDownLatch stopped = new CountDownLatch(1);
-        node.stop(stopped::countDown);
+        messages.stop().thenRun(() -> node.stop(stopped::countDown));
         try {
             boolean handedOver = stopped.await(HAND_OVER_SECONDS, TimeUnit.SECONDS);
             LOG.info(handedOver ? "Stopped" : "Stopped before all work was handed over");

@@ -112,6 +112,11 @@ final class Exchange {
         keepAlive = false;
     }
 
+    /** Closes the connection at once. TLS would wait to say goodbye. */
+    void abort() {
+        channel.pipeline().firstContext().close();
+    }
+
     void setReading(boolean reading) {
         channel.config().setAutoRead(reading);
     }

@@ -10,7 +10,10 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.netty.Sockets;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,6 +54,8 @@ final class GroupStream implements GroupListener {
 
     private final MessagesApi api;
     private final Principal caller;
+    private final Exchange exchange;
+    private final Duration sessionTimeout;
     private final String group;
     private final long maxUncommitted;
     private final boolean acceptsLoss;
@@ -82,9 +87,11 @@ final class GroupStream implements GroupListener {
     }
 
     /** Sets the builder up. {@code wake} asks for another poll. */
-    GroupStream(MessagesApi api, Principal caller, String host, Query query, ReaderBuilder builder, Runnable wake) {
+    GroupStream(
+            MessagesApi api, Principal caller, Exchange exchange, Query query, ReaderBuilder builder, Runnable wake) {
         this.api = api;
         this.caller = caller;
+        this.exchange = exchange;
         this.wake = wake;
         group = query.name("group").orElseThrow();
         requireGroup(caller, group);
@@ -94,7 +101,7 @@ final class GroupStream implements GroupListener {
         maxUncommitted = query.number("max_uncommitted", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         acceptsLoss = query.flag("accept_loss");
         builder.group(group).listener(this).stallTimeout(Deadline.PATIENCE.multipliedBy(3));
-        builder.memberName(query.name("name").orElse("http")).forClient(host, this::waitedNs);
+        builder.memberName(query.name("name").orElse("http")).forClient(exchange.clientHost(), this::waitedNs);
         query.number("poll_timeout_ms", 1000, Integer.MAX_VALUE)
                 .map(Duration::ofMillis)
                 .ifPresent(builder::pollTimeout);
@@ -105,9 +112,11 @@ final class GroupStream implements GroupListener {
         if (query.flag("shared")) {
             builder.sharedByKey();
         }
-        query.number("session_timeout_ms", 500, Duration.ofHours(1).toMillis())
+        sessionTimeout = query.number(
+                        "session_timeout_ms", 500, Duration.ofHours(1).toMillis())
                 .map(Duration::ofMillis)
-                .ifPresent(builder::sessionTimeout);
+                .orElse(Deadline.PATIENCE.dividedBy(2));
+        builder.sessionTimeout(sessionTimeout);
     }
 
     static void requireGroup(Principal caller, String group) {
@@ -122,10 +131,24 @@ final class GroupStream implements GroupListener {
         reader = opened;
         number = api.members().add(this);
         receipts = new IssuedReceipts(api.loop(), opened, api.members().nodeId(), number);
+        Loop.Timer watch = api.loop().every(Times.SLOW_TICK_NS, this::leaveIfClientIsGone);
+        exchange.whenEnded(() -> {
+            watch.cancel();
+            api.members().remove(number);
+        });
     }
 
-    void end() {
-        api.members().remove(number);
+    /** A machine that fails closes no connection, and the node would go on confirming its member. Heartbeats show it. */
+    private void leaveIfClientIsGone() {
+        if (Sockets.isUnansweredFor(exchange.channel(), sessionTimeout)) {
+            exchange.abort();
+        }
+    }
+
+    /** Whether its last poll ended for want of a commit, so that what the reader has fetched may lie unused for long. */
+    boolean awaitsCommit() {
+        return !receipts().isAllStored()
+                && (isPaused || !revoking.isEmpty() || receipts().unreturned() >= maxUncommitted);
     }
 
     boolean isOf(String name, long user) {

@@ -22,6 +22,8 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,6 +40,11 @@ final class Members {
     private final Supplier<Weft> weft;
     private final Sessions others;
     private final Map<Long, GroupStream> streams = new HashMap<>();
+
+    /** Those that are open, or joining or leaving, and when each will have left. */
+    private final Map<Exchange, CompletableFuture<?>> present = new LinkedHashMap<>();
+
+    private boolean isStopping;
 
     /** From the node that a user has sent a commit to, which has checked the right to the group. It may be repeated. */
     @Tag(0x3D6B90E7)
@@ -59,6 +66,29 @@ final class Members {
 
     int nodeId() {
         return nodeId;
+    }
+
+    void admit(Exchange exchange, CompletableFuture<?> left) {
+        if (isStopping) {
+            throw stopping();
+        }
+        present.put(exchange, left);
+        left.thenRun(() -> present.remove(exchange));
+    }
+
+    /** Ends each stream, so that its keys need not wait for the session timeout. */
+    CompletableFuture<?> leaveAll() {
+        isStopping = true;
+        CompletableFuture<?> left = CompletableFuture.allOf(present.values().toArray(CompletableFuture<?>[]::new));
+        for (Exchange exchange : List.copyOf(present.keySet())) {
+            exchange.fail(stopping());
+            exchange.channel().close();
+        }
+        return left;
+    }
+
+    private static ApiException stopping() {
+        return Problem.UNAVAILABLE.because("this node is stopping: join at another");
     }
 
     /** The number is random, so that no stream of a later run of this node has it. */

@@ -16,8 +16,10 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.RelayedBatches;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
+import io.weft.protocol.time.Times;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -65,6 +67,16 @@ public final class MessagesApi {
         clients = new UserClients(this::weft, this::newClient);
         named = new NamedPublishers(loop, this::weft, clients);
         members = new Members(loop, host.settings().get(NodeSettings.NODE_ID), node, this::weft);
+    }
+
+    /** For any thread, before the node stops. It completes when the members of groups have left, or after a second. */
+    public CompletableFuture<?> stop() {
+        CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+        loop.execute(() -> {
+            loop.schedule(Times.CALL_NS, () -> stopped.complete(false));
+            members.leaveAll().thenRun(() -> stopped.complete(true));
+        });
+        return stopped;
     }
 
     static boolean serves(String path) {

@@ -166,7 +166,7 @@ final class PublishRequest implements Throttle.Waiter {
                         ByteBuffer.wrap(body, 0, length)))
                 .orElse(null);
         body = EMPTY;
-        hold(lines.stream().mapToLong(Line::heapBytes).sum());
+        hold(lines.stream().mapToLong(Line::heapBytes).sum() + (place.isPresent() ? SequencedPublish.BYTES : 0));
         int count = lines.size();
         CompletableFuture<Long> stored = place.isPresent()
                 ? new SequencedPublish(api, principal, place.get(), lines, nowMs).start(topics, length)

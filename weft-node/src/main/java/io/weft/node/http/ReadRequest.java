@@ -105,7 +105,7 @@ final class ReadRequest implements Throttle.Waiter {
         endsWithBookmark = query.flag("bookmark");
         beatsWithLines = query.flag("heartbeat");
         ReaderBuilder builder = builder(inGroup ? userClient() : api.weft(), query);
-        member = inGroup ? new GroupStream(api, caller, exchange.clientHost(), query, builder, this::wake) : null;
+        member = inGroup ? new GroupStream(api, caller, exchange, query, builder, this::wake) : null;
         int readerBytes = inGroup ? READER_BYTES + GroupStream.BYTES : READER_BYTES;
         api.takeForRead(readerBytes);
         if (follow) {
@@ -139,6 +139,7 @@ final class ReadRequest implements Throttle.Waiter {
     private Weft userClient() {
         api.requireFormat();
         CompletableFuture<Object> done = new CompletableFuture<>();
+        api.members().admit(exchange, done);
         Weft client = api.clients().borrow(caller, done);
         exchange.whenEnded(() -> closed.whenCompleteAsync((left, thrown) -> done.complete(true), api.loop()));
         return client;
@@ -181,7 +182,6 @@ final class ReadRequest implements Throttle.Waiter {
         }
         if (member != null) {
             member.begin(opened);
-            exchange.whenEnded(member::end);
         }
         opened.onNews(this::wake);
         wake();
@@ -351,6 +351,8 @@ final class ReadRequest implements Throttle.Waiter {
             due = false;
             if (more) {
                 wake();
+            } else if (member != null && member.awaitsCommit()) {
+                keepFreeing();
             }
             return;
         }
@@ -399,8 +401,7 @@ final class ReadRequest implements Throttle.Waiter {
                     || (!write.isDone() && Sockets.hasSentWithin(exchange.channel(), TICK.multipliedBy(2)));
             boolean isTooSlow = api.loop().nowNs() - dueNs > 0 || (!moves && stoodTicks >= STANDSTILL_TICKS);
             if (isTooSlow && !write.isDone() && unsent.isAwaited()) {
-                // TLS would wait to say goodbye.
-                exchange.channel().pipeline().firstContext().close();
+                exchange.abort();
             } else {
                 makeWay(write, sent, moves ? 0 : stoodTicks + 1, dueNs);
             }

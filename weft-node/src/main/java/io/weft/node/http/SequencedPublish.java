@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * keeps no bytes, so a repeat is compared with the log.
  */
 final class SequencedPublish implements RelaySender.Listener {
+    /** What it takes besides its lines, with the reader for a comparison. It may wait long after its client has gone. */
+    static final int BYTES = 16 << 10;
+
     private final MessagesApi api;
     private final Principal caller;
     private final PublisherSession.Place place;

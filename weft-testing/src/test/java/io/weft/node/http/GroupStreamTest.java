@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weft.client.GroupInfo;
+import io.weft.protocol.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -177,6 +178,36 @@ class GroupStreamTest extends HttpScene {
         assertThat(setAside).containsExactly("4");
         assertThat(done).containsAll(numbers(0, 4)).containsAll(numbers(5, 10));
         assertThat(describe().position()).hasValue(10);
+    }
+
+    @Test
+    void aNodeThatStopsHandsItsMembersKeysOnAtOnce() {
+        SimCall first = http.get(1, JOIN);
+        hear(first, 1);
+        SimCall standby = http.get(2, JOIN);
+        hear(standby, 1);
+        cluster.await(http.stop(1));
+        expect(503, http.get(1, JOIN));
+        cluster.stop(1);
+        assertThat(slots(hear(standby, 2), "assigned")).hasSize(256);
+        assertThat(drain(first)).last().matches(line -> line.has("error"));
+    }
+
+    @Test
+    void membersThatWaitToCommitLeaveTheMemoryForReadsToOthers() {
+        cluster.stop(1);
+        cluster.machine(1).limitMemory(MemoryUse.HTTP_READS, 1 << 20);
+        cluster.start(1);
+        cluster.awaitHealthy();
+        String line = "{\"value\":\"" + "x".repeat(20_000) + "\"}\n";
+        for (int batch = 0; batch < 10; batch++) {
+            expect(200, http.post(3, "/v1/messages?topic=t", line.repeat(20)));
+        }
+        for (int group = 0; group < 8; group++) {
+            assertThat(values(hear(http.get(1, JOIN + group + "&max_uncommitted=1"), 2)))
+                    .hasSize(1);
+        }
+        assertThat(values(hear(http.get(1, "/v1/messages"), 5))).hasSize(200);
     }
 
     @Test

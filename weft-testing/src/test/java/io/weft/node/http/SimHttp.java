@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,6 +34,10 @@ public final class SimHttp {
                                 host.historyGate(),
                                 new Callers(gate),
                                 (exchange, user, task) -> task.run()))));
+    }
+
+    CompletableFuture<?> stop(int node) {
+        return servers.get(node).handler().api().stop();
     }
 
     /** Its token is its name. */

@@ -111,6 +111,15 @@ public final class Sockets {
         return tcp.retransmits() == 0 && tcp.lastDataSent() <= time.toMillis();
     }
 
+    /** Whether the kernel is sending bytes again, and has heard nothing from the other machine for a time. One that only reads nothing still answers. */
+    public static boolean isUnansweredFor(Channel channel, Duration time) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return false;
+        }
+        EpollTcpInfo tcp = socket.tcpInfo();
+        return tcp.retransmits() > 1 && tcp.lastAckRecv() > time.toMillis();
+    }
+
     /** From Java 24 on, loading a native library prints a warning unless the JVM was told to allow it. */
     private static boolean mayLoadNativeCode() {
         try {
