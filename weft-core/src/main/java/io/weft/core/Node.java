@@ -129,8 +129,8 @@ public final class Node {
         Root root = roles.contains(Role.ROOT) ? startRoot(lags, onRoot) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
-            Store.start(host, agent, pusher);
-            Broker.start(host, agent, pusher, front);
+            List<Loop> lanes = Store.start(host, agent, pusher);
+            Broker.start(host, agent, lanes, pusher, front);
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, groups(), root);

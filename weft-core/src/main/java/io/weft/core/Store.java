@@ -1,4 +1,7 @@
 package io.weft.core;
+import io.weft.core.host.Steps;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -49,8 +52,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Wires a broker's replica of the segment store: a loop for appends and a few for fetches in each lane, and a system loop
- * for the appends that are not batches and for keeping, repair and scrubbing.
+ * Wires a broker's replica of the segment store. Each lane has one loop for appends, which it shares with the lane's publishers, and a few
+ * for fetches. A system loop is for the appends that are not batches, and for keeping, repair and scrubbing.
  */
 public final class Store {
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
@@ -62,20 +65,19 @@ public final class Store {
     private final Agent agent;
     private final DiskSet copies;
     private final Pusher pusher;
-    private final int lanes;
+    private final List<Loop> lanes;
     private final boolean replayed;
     /** Why an earlier release's journals have not been replayed yet. It belongs to the system loop. */
     private @Nullable Failure unreplayed;
 
-    private final List<Host.Lane> appendLanes = new ArrayList<>();
 
-    private Store(Host host, Agent agent, DiskSet copies, Pusher pusher) {
+    private Store(Host host, Agent agent, DiskSet copies, Pusher pusher, List<Loop> lanes) {
         this.host = host;
         this.agent = agent;
         this.copies = copies;
         this.pusher = pusher;
         this.replayed = replayJournals();
-        this.lanes = host.settings().get(NodeSettings.LANES);
+        this.lanes = lanes;
         Gauge.builder("weft.store.segments", copies, DiskSet::size).register(host.metrics());
         Gauge.builder("weft.store.failed.disks", () -> copies.failedDisks().size())
                 .register(host.metrics());
@@ -83,13 +85,16 @@ public final class Store {
                 .register(host.metrics());
     }
 
-    /** Reads the folder of segments, and serves {@code STORE} and {@code FETCH} once the node has joined. */
-    public static void start(Host host, Agent agent, Pusher pusher) {
+    /** Reads the folder of segments, and serves {@code STORE} and {@code FETCH} once the node has joined. Returns the lanes' loops. */
+    public static List<Loop> start(Host host, Agent agent, Pusher pusher) {
+        List<Loop> lanes = IntStream.range(0, host.settings().get(NodeSettings.LANES))
+                .mapToObj(number -> host.newLoop("lane-" + number))
+                .toList();
         Loop system = host.newLoop("store-system");
         // The loop serves nobody yet, so it may block.
         system.execute(() -> {
             try {
-                Store store = new Store(host, agent, new DiskSet(host), pusher);
+                Store store = new Store(host, agent, new DiskSet(host), pusher, lanes);
                 agent.onJoined(
                         system,
                         cluster ->
@@ -98,6 +103,7 @@ public final class Store {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
         });
+        return lanes;
     }
 
     private void checkFolders(Cluster cluster, Iterator<DiskStore> disks) {
@@ -210,14 +216,12 @@ public final class Store {
             replayLater(loop, managerDisk);
         }
         serveFetches(onSuspect);
-        for (int i = 0; i < lanes; i++) {
-            startAppendLane(i, new Host.Lane(loop, routes));
-        }
+        serveAppends(new Host.Lane(loop, routes));
     }
 
     private void serveFetches(LongConsumer onSuspect) {
         List<Host.Lane> fetchLanes = new ArrayList<>();
-        for (int i = 0; i < FETCH_LOOPS_FOR_A_LANE * lanes; i++) {
+        for (int i = 0; i < FETCH_LOOPS_FOR_A_LANE * lanes.size(); i++) {
             Loop loop = host.newLoop("fetch-" + i);
             Routes routes = new FetchLane(host, loop, copies, "fetch-" + i, onSuspect).routes();
             fetchLanes.add(new Host.Lane(loop, pusher.addTo(routes, loop)));
@@ -225,25 +229,24 @@ public final class Store {
         host.serve(Service.FETCH, fetchLanes);
     }
 
-    private void startAppendLane(int lane, Host.Lane system) {
-        String name = "store-" + lane;
-        Loop loop = host.newLoop(name);
-        loop.execute(() -> {
-            Routes routes = new AppendLane(host, agent.cluster(loop), copies, Use.BATCHES, name).routes();
-            system.loop().execute(() -> onAppendLane(new Host.Lane(loop, routes), system));
-        });
-    }
-
     /** A writer does not know how many lanes a replica has, so every lane number is given its loop here. */
-    private void onAppendLane(Host.Lane lane, Host.Lane system) {
-        appendLanes.add(lane);
-        if (appendLanes.size() == lanes) {
+    private void serveAppends(Host.Lane system) {
+        List<CompletableFuture<Host.Lane>> starting = lanes.stream()
+                .map(loop -> CompletableFuture.supplyAsync(() -> appendLane(loop), loop)
+                        .thenApplyAsync(lane -> lane, system.loop()))
+                .toList();
+        Steps.await(system.loop(), Steps.all(starting), started -> {
             List<Host.Lane> byNumber = new ArrayList<>();
             for (int number = 0; number < StoreMessages.SYSTEM_LANE; number++) {
-                byNumber.add(appendLanes.get(number % lanes));
+                byNumber.add(started.get(number % started.size()));
             }
             byNumber.add(system);
             host.serve(Service.STORE, byNumber);
-        }
+        }, failure -> host.halt("cannot start a lane: " + failure.message()));
+    }
+
+    private Host.Lane appendLane(Loop loop) {
+        String name = "store-" + lanes.indexOf(loop);
+        return new Host.Lane(loop, new AppendLane(host, agent.cluster(loop), copies, Use.BATCHES, name).routes());
     }
 }

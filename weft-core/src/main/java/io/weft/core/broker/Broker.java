@@ -44,15 +44,14 @@ public final class Broker {
 
     private Broker() {}
 
-    /** Starts the lanes, each an independent broker on a loop of its own, once the node has joined. */
-    public static void start(Host host, Agent agent, Pusher pusher, FrontRoutes front) {
-        int count = host.settings().get(NodeSettings.LANES);
+    /** Starts the lanes, each an independent broker on one of the loops, once the node has joined. */
+    public static void start(Host host, Agent agent, List<Loop> loops, Pusher pusher, FrontRoutes front) {
         List<Host.Lane> lanes = new ArrayList<>();
         List<BrokerLane> started = new CopyOnWriteArrayList<>();
         BodyCheck bodies = new BodyCheck();
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < loops.size(); i++) {
             int number = i;
-            Loop loop = host.newLoop("broker-" + number);
+            Loop loop = loops.get(number);
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {

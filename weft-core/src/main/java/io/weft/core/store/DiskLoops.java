@@ -33,6 +33,11 @@ public final class DiskLoops {
         T run() throws IOException;
     }
 
+    /** Work that has no result. */
+    interface Action {
+        void run() throws IOException;
+    }
+
     public DiskLoops(Host host, Loop owner, String name, int limit) {
         this.host = host;
         this.owner = owner;
@@ -81,6 +86,11 @@ public final class DiskLoops {
                 }
             }
         });
+    }
+
+    /** {@code onDone} gets what the action threw, or null. */
+    void run(Action action, Consumer<@Nullable IOException> onDone) {
+        submit(() -> { action.run(); return action; }, done -> onDone.accept(null), onDone::accept);
     }
 
     private final class Worker {

@@ -9,7 +9,7 @@ import io.weft.core.store.SegmentStore.Use;
 import io.weft.core.writer.SegmentWriter;
 import java.io.IOException;
 
-/** Decides who may take the disk's free space. Any loop may call it. It blocks only to delete spare extents when space is short. */
+/** Decides who may take the disk's free space. Any loop may call it, but whatever throws waits for the disk. */
 final class DiskSpace {
     private static final long MAX_MARGIN_BYTES = 4 << 20;
     private static final long MAX_UNMEASURED_BYTES = 16 << 20;
@@ -23,6 +23,8 @@ final class DiskSpace {
     private final long[] awaitedBytes = new long[Use.values().length];
     /** How much files may grow before the disk is asked again. */
     private long unmeasuredBytes;
+    /** How often it has been told that time has passed since that was set. */
+    private int age;
 
     private volatile long measuredBytes;
     private volatile boolean takesNoFiles;
@@ -34,8 +36,12 @@ final class DiskSpace {
         this.marginBytes = Math.min(MAX_MARGIN_BYTES, SegmentWriter.segmentBytes(settings, Kind.BATCHES) / 2);
     }
 
-    /** Has the next claim ask the disk, which others fill too. */
-    synchronized void forgetMeasure() {
+    /** Others fill the disk too, so a measure is renewed after one call of this, and counts for nothing after two. */
+    synchronized void onTick() {
+        age = Math.min(age + 1, 2);
+    }
+
+    private synchronized void forgetMeasure() {
         unmeasuredBytes = 0;
     }
 
@@ -54,6 +60,34 @@ final class DiskSpace {
         return awaitedBytes[Use.BATCHES.ordinal()] > 0;
     }
 
+    /** A {@link #claim} that the last measure is enough for. If it returns false, nothing has been claimed. */
+    synchronized boolean tryClaim(long bytes, Use use) {
+        boolean fits = age < 2 && unmeasuredBytes > bytes && awaitedBytes[use.ordinal()] == 0;
+        unmeasuredBytes -= fits ? bytes : 0;
+        return fits;
+    }
+
+    /** Whether {@link #tryClaim} will soon fail for want of a {@link #renew}. */
+    synchronized boolean isDue() {
+        return age > 0 || unmeasuredBytes < allowance(measuredBytes) / 2;
+    }
+
+    /** Measures ahead of need. It refuses nobody and deletes nothing, which is left to a claim. */
+    void renew() throws IOException {
+        long freeBytes = measure();
+        pool.onRoom(freeBytes - reservedBytes);
+        allow(freeBytes);
+    }
+
+    private synchronized void allow(long freeBytes) {
+        unmeasuredBytes = allowance(freeBytes);
+        age = 0;
+    }
+
+    private long allowance(long freeBytes) {
+        return Math.min(MAX_UNMEASURED_BYTES, (freeBytes - reservedBytes) / 16);
+    }
+
     /**
      * Makes sure that a file may be written and grow by so much, or throws {@link FullException}. After one refusal the
      * disk is full for all of that use until it has a margin, so no writer is let back for a single append.
@@ -61,10 +95,10 @@ final class DiskSpace {
     void claim(long bytes, Use use) throws IOException {
         long wantedBytes;
         synchronized (this) {
-            unmeasuredBytes -= bytes;
-            if (unmeasuredBytes > 0 && awaitedBytes[use.ordinal()] == 0) {
+            if (age == 0 && tryClaim(bytes, use)) {
                 return;
             }
+            unmeasuredBytes -= bytes;
             wantedBytes = Math.max(bytes, awaitedBytes[use.ordinal()]);
         }
         long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : reservedBytes / 4;
@@ -81,7 +115,7 @@ final class DiskSpace {
         }
         synchronized (this) {
             awaitedBytes[use.ordinal()] = 0;
-            unmeasuredBytes = Math.min(MAX_UNMEASURED_BYTES, (freeBytes - bytes - reservedBytes) / 16);
+            allow(freeBytes - bytes);
         }
     }
 

@@ -91,7 +91,7 @@ public final class DiskStore implements SegmentStore {
                 space,
                 host.metrics().counter("weft.store.evacuated.bytes"),
                 onSuspect);
-        loop.every(Evacuator.TICK_NS, space::forgetMeasure);
+        loop.every(Evacuator.TICK_NS, space::onTick);
         pool.start();
         retryLater(loop, keeper);
     }
@@ -151,6 +151,7 @@ public final class DiskStore implements SegmentStore {
                 loop,
                 use,
                 new TailCache(folder, new DiskLoops(host, loop, "store-memory", 1), memory, bytes),
+                new SpaceClaims(space, use, new DiskLoops(host, loop, "store-space", 1)),
                 new LogHead.Shared(table, pool, space, health, Objects.requireNonNull(evacuator)::wake));
     }
 

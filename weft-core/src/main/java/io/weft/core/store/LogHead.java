@@ -41,6 +41,7 @@ final class LogHead implements SegmentStore.Lane {
     private final CopyTable table;
     private final ExtentPool pool;
     private final DiskSpace space;
+    private final SpaceClaims claims;
     private final TailCache cache;
     private final DiskHealth health;
     private final DiskHealth.Writes writes;
@@ -66,12 +67,13 @@ final class LogHead implements SegmentStore.Lane {
      */
     record Shared(CopyTable table, ExtentPool pool, DiskSpace space, DiskHealth health, Runnable onSparse) {}
 
-    LogHead(Loop loop, Use use, TailCache cache, Shared shared) {
+    LogHead(Loop loop, Use use, TailCache cache, SpaceClaims claims, Shared shared) {
         this.loop = loop;
         this.use = use;
         this.table = shared.table;
         this.pool = shared.pool;
         this.space = shared.space;
+        this.claims = claims;
         this.cache = cache;
         this.health = shared.health;
         this.writes = health.newLane(use);
@@ -125,14 +127,19 @@ final class LogHead implements SegmentStore.Lane {
         }
         awaitsExtent = true;
         writes.onBegun();
-        pool.refill(failure -> loop.execute(() -> {
-            awaitsExtent = false;
-            writes.onEnded();
-            if (failure != null) {
-                List.copyOf(due).forEach(appender -> appender.fail(space.blame(failure, use)));
-            }
-            commit();
-        }));
+        pool.refill(failure -> {
+            IOException cause = failure == null ? null : space.blame(failure, use);
+            loop.execute(() -> onRefilled(cause));
+        });
+    }
+
+    private void onRefilled(@Nullable IOException failure) {
+        awaitsExtent = false;
+        writes.onEnded();
+        if (failure != null) {
+            List.copyOf(due).forEach(appender -> appender.fail(failure));
+        }
+        commit();
     }
 
     private OpenExtent beginExtent(ExtentPool.Spare spare) {
@@ -237,14 +244,15 @@ final class LogHead implements SegmentStore.Lane {
             into.onCommit(bytes, newBytes);
             inFlight.add(this);
             writes.onBegun();
-            try {
-                space.claim(Math.max(0, into.position - into.extent.fileBytes), use);
-            } catch (IOException e) {
-                onDone(e);
-                return;
-            }
-            into.extent.fileBytes = Math.max(into.extent.fileBytes, into.position);
-            into.file.write(loop, position, List.of(out), this);
+            int end = into.position;
+            claims.claim(Math.max(0, end - into.extent.fileBytes), refusal -> {
+                if (refusal == null) {
+                    into.extent.fileBytes = Math.max(into.extent.fileBytes, end);
+                    into.file.write(loop, position, List.of(out), this);
+                } else {
+                    onDone(refusal);
+                }
+            });
         }
 
         /** Returns how many new bytes it took. Any that do not fit wait behind the other segments'. */
