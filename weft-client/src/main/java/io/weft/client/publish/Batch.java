@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
-import io.weft.protocol.batch.Crcs;
+import io.weft.protocol.record.Crcs;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;

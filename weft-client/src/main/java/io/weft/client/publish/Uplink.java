@@ -52,7 +52,7 @@ final class Uplink {
             out.writeBytes(batch.bytes, 0, length);
         } else {
             frame = null;
-            connection.send(out, batch.bytes.retainedSlice());
+            connection.send(out, batch.bytes.retainedSlice(), batch.crc);
         }
     }
 

@@ -1,4 +1,5 @@
 package io.weft.core.writer;
+import io.weft.protocol.record.Records;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.segment.SegmentInfo;
@@ -34,6 +35,7 @@ final class OpenSegment {
     /** How far it is behind its share, for the {@link SegmentBalancer}. */
     double dueBytes;
 
+    private final Records checksums = new Records();
     private final Session[] sessions;
     private final int[] synced;
     private int timedEnd;
@@ -56,11 +58,12 @@ final class OpenSegment {
         chunk.place(this, length, nowNs);
         length += chunk.length();
         lastAppendNs = nowNs;
+        int crc = checksums.crcOfRecords(chunk.bytes, id(), chunk.offset);
         for (int i = 0; i < sessions.length; i++) {
             Connection connection = sessions[i].connection();
             ByteBuf frame = connection.frame(FrameType.APPEND, StoreMessages.APPEND_HEADER_BYTES);
             frame.writeLong(id()).writeLong(peers[i].replica.incarnation()).writeInt(chunk.offset);
-            connection.send(frame, chunk.bytes.retainedSlice());
+            connection.send(frame, chunk.bytes.retainedSlice(), crc);
         }
         timeLatest();
     }

@@ -31,6 +31,11 @@ public interface Connection {
     /** Sends a frame whose body continues with {@code tail}, which is not copied. */
     void send(ByteBuf frame, ByteBuf tail);
 
+    /** The same for a tail whose CRC-32C is known, so that it is not read again. The peer refuses the frame if that is wrong. */
+    default void send(ByteBuf frame, ByteBuf tail, int tailCrc) {
+        send(frame, tail);
+    }
+
     /** False while more than a few MiB wait to be sent. {@link Receiver#onWritable} follows. */
     boolean isWritable();
 

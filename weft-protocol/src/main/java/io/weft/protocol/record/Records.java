@@ -25,6 +25,8 @@ public final class Records {
     private static final int VERSION_WORD = 1 << 24;
 
     private static final int COPIED_BYTES = 2 << 10;
+    /** A shorter record is read in less time than it takes to join its checksum. */
+    private static final int JOINED_BYTES = 8 << 10;
 
     private final CRC32C crc = new CRC32C();
     private @Nullable ByteBuffer copy;
@@ -126,6 +128,26 @@ public final class Records {
             intact += length;
         }
         return intact;
+    }
+
+    /**
+     * The CRC-32C of a buffer of whole records from that place on. Long payloads are not read, since their headers have their checksums.
+     * So whoever checks the result checks those payloads against what their publishers computed.
+     */
+    public int crcOfRecords(ByteBuf records, long segment, int offset) {
+        int all = 0;
+        int unread = 0;
+        for (int at = 0, length; at < records.writerIndex(); at += length) {
+            length = claimedLength(records, at);
+            if (length >= JOINED_BYTES) {
+                int before = at + HEADER_BYTES - unread;
+                all = Crcs.join(all, crc(records, unread, before), before);
+                all = Crcs.join(all, payloadCrc(records, at, segment, offset + at), length - HEADER_BYTES);
+                unread = at + length;
+            }
+        }
+        int rest = records.writerIndex() - unread;
+        return rest == 0 ? all : Crcs.join(all, crc(records, unread, rest), rest);
     }
 
     private static int place(long segment, int offset, int payloadBytes) {

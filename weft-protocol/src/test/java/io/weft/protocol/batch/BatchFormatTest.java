@@ -1,4 +1,5 @@
 package io.weft.protocol.batch;
+import io.weft.protocol.record.Crcs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,5 @@
 package io.weft.protocol.net.netty;
+import io.weft.protocol.record.Crcs;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -59,6 +60,12 @@ final class Checksums {
         add(frame, frame.readerIndex() + Integer.BYTES, frame.readableBytes() - Integer.BYTES);
         add(tail, tail.readerIndex(), tail.readableBytes());
         return trailer.clear().writeInt(0).writeInt((int) crc.getValue());
+    }
+
+    /** The same without reading the tail. */
+    ByteBuf trailer(ByteBuf frame, int tailBytes, int tailCrc) {
+        int frameCrc = trailer(frame, Unpooled.EMPTY_BUFFER).getInt(Integer.BYTES);
+        return trailer.setInt(Integer.BYTES, Crcs.join(frameCrc, tailCrc, tailBytes));
     }
 
     /** Cuts the trailer off a body that it fits, or returns false and leaves the body as it is. */

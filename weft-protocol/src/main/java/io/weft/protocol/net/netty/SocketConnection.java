@@ -126,7 +126,20 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
-        ByteBuf trailer = seal(frame, tail);
+        write(frame, tail, seal(frame, tail));
+    }
+
+    @Override
+    public void send(ByteBuf frame, ByteBuf tail, int tailCrc) {
+        if (checksums == null) {
+            send(frame, tail);
+        } else {
+            announce(checksums, frame, tail);
+            write(frame, tail, checksums.trailer(frame, tail.readableBytes(), tailCrc));
+        }
+    }
+
+    private void write(ByteBuf frame, ByteBuf tail, ByteBuf trailer) {
         writer.writeFrame(frame);
         writer.write(tail);
         writer.write(trailer);
@@ -141,11 +154,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             Frames.seal(frame, tail.readableBytes());
             return Unpooled.EMPTY_BUFFER;
         }
+        announce(checksums, frame, tail);
+        return checksums.trailer(frame, tail);
+    }
+
+    private void announce(Checksums with, ByteBuf frame, ByteBuf tail) {
         int length = Frames.sealForTrailer(frame, tail.readableBytes()).getInt(frame.readerIndex());
         if (Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
-            writer.writeAhead(checksums.announcement(length), Integer.BYTES + length);
+            writer.writeAhead(with.announcement(length), Integer.BYTES + length);
         }
-        return checksums.trailer(frame, tail);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.weft.protocol.batch;
+package io.weft.protocol.record;
 
 /**
  * Joins the CRC-32Cs of two runs of bytes without reading them again. A CRC is a remainder of polynomials, so the first
