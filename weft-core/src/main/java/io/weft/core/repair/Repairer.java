@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A move is the same work on a budget of its own. It is given up as soon as a repair is ordered.
  */
 public final class Repairer {
+    private static final int MOST_REPORTS = 3;
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int MOST_STEP_BYTES = 2 << 20;
     private static final long SLOWEST_LINK_BYTES_PER_S = 256 << 10;
@@ -111,6 +112,7 @@ public final class Repairer {
         private long syncNs;
 
         private boolean whole;
+        private int reports;
 
         Task(StoreMessages.Repair order, RepairLoad load, Reply<Done> reply) {
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
@@ -226,15 +228,25 @@ public final class Repairer {
             return new Done();
         }
 
+        /** Another report of this node may overtake it. Were it left at that, the copy would be made twice, and later pass for an original. */
         private void report() {
             whole = true;
+            long incarnation = cluster.self().incarnation();
             cluster.askRoot(
                     new CopyMade(manager.nextTurn(), segment.id(), replaces),
                     done -> {
                         end();
                         reply.send(done);
                     },
-                    this::fail);
+                    failure -> {
+                        if (failure.code() == Failure.Code.FENCED
+                                && cluster.self().incarnation() == incarnation
+                                && ++reports < MOST_REPORTS) {
+                            report();
+                        } else {
+                            fail(failure);
+                        }
+                    });
         }
 
         private void fail(Failure failure) {
