@@ -1,4 +1,5 @@
 package io.weft.core;
+import io.weft.core.replica.FirstReader;
 import io.weft.core.host.Steps;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -226,7 +227,10 @@ public final class Store {
             Routes routes = new FetchLane(host, loop, copies, "fetch-" + i, onSuspect).routes();
             fetchLanes.add(new Host.Lane(loop, pusher.addTo(routes, loop)));
         }
-        host.serve(Service.FETCH, fetchLanes);
+        int fetchLoops = fetchLanes.size();
+        FirstReader first = new FirstReader(pusher, lanes.get(0));
+        fetchLanes.add(first.lane());
+        host.serve(Service.FETCH, fetchLanes, asked -> first.takes(asked) ? fetchLoops : asked % fetchLoops);
     }
 
     /** A writer does not know how many lanes a replica has, so every lane number is given its loop here. */

@@ -1,4 +1,5 @@
 package io.weft.node;
+import java.util.function.IntUnaryOperator;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
@@ -145,7 +146,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
-    public void serve(Service service, List<Lane> lanes) {
+    public void serve(Service service, List<Lane> lanes, IntUnaryOperator choice) {
         lanes.forEach(lane -> hungLoops.watch((NettyLoop) lane.loop()));
         if (service == Service.PEER) {
             hungLoops.runOn(lanes.get(0).loop());
@@ -155,7 +156,7 @@ public final class ProcessHost implements Host, AutoCloseable {
                         service,
                         lanes.stream()
                                 .map(lane -> new Listener.Lane((NettyLoop) lane.loop(), lane.routes()))
-                                .toList());
+                                .toList(), choice);
     }
 
     @Override

@@ -119,7 +119,8 @@ final class Pushes {
 
         void open() {
             if (session == null || !session.isOpen()) {
-                Endpoint endpoint = new Endpoint(address, Service.FETCH, worker.pushLane());
+                int lane = worker.pushLane() + (filter == null ? FetchMessages.WHOLE_PUSH_LANES : 0);
+                Endpoint endpoint = new Endpoint(address, Service.FETCH, lane);
                 session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.APPEND, this::onPushed));
                 session.tell(filter == null ? new FetchMessages.Push() : new FetchMessages.PushSelected(filter));
             }

@@ -1,4 +1,5 @@
 package io.weft.core.host;
+import java.util.function.IntUnaryOperator;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.protocol.memory.MemoryBudget;
@@ -43,7 +44,12 @@ public interface Host {
     }
 
     /** Starts accepting connections for a service. Until then they are refused as unavailable. */
-    void serve(Service service, List<Lane> lanes);
+    default void serve(Service service, List<Lane> lanes) {
+        serve(service, lanes, asked -> asked % lanes.size());
+    }
+
+    /** The same, where {@code choice} gives the index of a connection's lane from the number that it asks for, on any thread. */
+    void serve(Service service, List<Lane> lanes, IntUnaryOperator choice);
 
     /** Keeps connections of other histories away from the services. */
     HistoryGate historyGate();

@@ -98,6 +98,10 @@ public final class Pusher {
         }
     }
 
+    boolean hasReadersOn(Loop loop) {
+        return lanes.stream().anyMatch(lane -> lane.loop == loop && lane.hasReaders);
+    }
+
     private static boolean mayReadAll(Session session) {
         return session.connection().principal().mayAll(Principal.Right.READ);
     }
@@ -215,7 +219,10 @@ public final class Pusher {
 
         private void send(Sent sent) {
             queuedBytes.addAndGet(-sent.records.readableBytes());
-            sendTo(full, sent.segment, sent.offset, sent.records);
+            if (!full.isEmpty()) {
+                int crc = selector.checksums().crcOfRecords(sent.records, sent.segment, sent.offset);
+                sendTo(full, sent.segment, sent.offset, sent.records, crc);
+            }
             if (!filtered.isEmpty()) {
                 select(sent.segment, sent.offset, sent.records);
             }
@@ -268,7 +275,7 @@ public final class Pusher {
                 ByteBuf items = Objects.requireNonNull(audience.items).bytes();
                 audience.items = null;
                 if (items.isReadable()) {
-                    sendTo(audience.sessions, segment, audience.firstOffset, items);
+                    sendTo(audience.sessions, segment, audience.firstOffset, items, selector.checksums().crc(items, 0, items.writerIndex()));
                     woken += audience.lastRound == round ? 0 : audience.sessions.size();
                     audience.lastRound = round;
                 }
@@ -278,7 +285,7 @@ public final class Pusher {
             selectedBytes = 0;
         }
 
-        private void sendTo(Collection<Session> sessions, long segment, int offset, ByteBuf bytes) {
+        private void sendTo(Collection<Session> sessions, long segment, int offset, ByteBuf bytes, int crc) {
             for (Session session : sessions) {
                 Connection connection = session.connection();
                 String user = connection.principal().name();
@@ -289,7 +296,7 @@ public final class Pusher {
                     quotas.spend(user, bytes.readableBytes());
                     servedBytes.increment(bytes.readableBytes());
                     ByteBuf frame = connection.frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES);
-                    connection.send(frame.writeLong(segment).writeInt(offset), bytes.retainedSlice());
+                    connection.send(frame.writeLong(segment).writeInt(offset), bytes.retainedSlice(), crc);
                 }
             }
         }

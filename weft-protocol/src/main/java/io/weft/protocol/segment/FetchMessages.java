@@ -22,6 +22,9 @@ import java.util.List;
  * with the first record, and may end early. From format 4 on the number may be -1, for the raw bytes of all the ranges.
  */
 public final class FetchMessages {
+    /** A connection that asks for a lane from this one on will send a {@link Push} and nothing else, so a writer's loop may serve it. */
+    public static final int WHOLE_PUSH_LANES = 1 << 30;
+
     public static final int FETCH_BYTES = 20;
     public static final int PUSHED_HEADER_BYTES = 12;
 

@@ -1,4 +1,6 @@
 package io.weft.testing.sim;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -35,7 +37,7 @@ public final class SimHost implements Host {
     private final long monotonicOriginNs;
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final List<SimLoop> loops = new ArrayList<>();
-    private final Map<Service, List<Lane>> services = new EnumMap<>(Service.class);
+    private final Map<Service, IntFunction<Lane>> services = new EnumMap<>(Service.class);
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final HistoryGate historyGate = new HistoryGate();
     private final BackgroundBudget background = new BackgroundBudget();
@@ -121,8 +123,8 @@ public final class SimHost implements Host {
     }
 
     @Override
-    public void serve(Service service, List<Lane> lanes) {
-        if (services.put(service, List.copyOf(lanes)) != null) {
+    public void serve(Service service, List<Lane> lanes, IntUnaryOperator choice) {
+        if (services.put(service, asked -> lanes.get(choice.applyAsInt(asked))) != null) {
             throw new IllegalStateException(service + " is served already");
         }
     }
@@ -196,8 +198,8 @@ public final class SimHost implements Host {
 
     @Nullable
     Lane lane(Endpoint endpoint) {
-        List<Lane> lanes = services.get(endpoint.service());
-        return lanes == null ? null : lanes.get(endpoint.lane() % lanes.size());
+        IntFunction<Lane> lanes = services.get(endpoint.service());
+        return lanes == null ? null : lanes.apply(endpoint.lane());
     }
 
     void setPaused(boolean pause) {

@@ -1,4 +1,6 @@
 package io.weft.protocol.net.netty;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -38,7 +40,7 @@ public final class Listener {
     private final NettyLoop loop;
     private final Options options;
     private final Channel socket = Sockets.newServerSocket();
-    private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
+    private final Map<Service, IntFunction<Lane>> services = new ConcurrentHashMap<>();
     private final Map<NettyLoop, AcceptQueue> acceptQueues = new ConcurrentHashMap<>();
     private final PendingHandshakes handshakes;
     private volatile @Nullable Consumer<Channel> http;
@@ -83,7 +85,12 @@ public final class Listener {
     }
 
     public void serve(Service service, List<Lane> lanes) {
-        if (lanes.isEmpty() || services.putIfAbsent(service, List.copyOf(lanes)) != null) {
+        serve(service, lanes, asked -> asked % lanes.size());
+    }
+
+    /** {@code choice} gives the index of a connection's lane from the number that it asks for. */
+    public void serve(Service service, List<Lane> lanes, IntUnaryOperator choice) {
+        if (lanes.isEmpty() || services.putIfAbsent(service, asked -> lanes.get(choice.applyAsInt(asked))) != null) {
             throw new IllegalStateException(service + " must be served once, by at least one lane");
         }
     }
@@ -134,8 +141,8 @@ public final class Listener {
 
     @Nullable
     Lane lane(Service service, int lane) {
-        List<Lane> lanes = services.get(service);
-        return lanes == null ? null : lanes.get(lane % lanes.size());
+        IntFunction<Lane> lanes = services.get(service);
+        return lanes == null ? null : lanes.apply(lane);
     }
 
     AcceptQueue acceptQueueAt(Lane lane) {
