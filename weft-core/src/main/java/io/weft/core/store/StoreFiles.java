@@ -14,7 +14,7 @@ final class StoreFiles {
 
     static boolean exists(Disk folder, String name) throws IOException {
         try {
-            folder.openUncached(name).close();
+            folder.openToRead(name).close();
             return true;
         } catch (FileNotFoundException e) {
             return false;
