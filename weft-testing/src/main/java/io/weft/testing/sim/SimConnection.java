@@ -1,4 +1,5 @@
 package io.weft.testing.sim;
+import io.weft.protocol.record.Records;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -125,6 +126,14 @@ final class SimConnection implements Connection {
     @Override
     public void send(ByteBuf frame) {
         send(frame, Unpooled.EMPTY_BUFFER);
+    }
+
+    @Override
+    public void send(ByteBuf frame, ByteBuf tail, int tailCrc) {
+        if (new Records().crc(tail, tail.readerIndex(), tail.readableBytes()) != tailCrc) {
+            throw new IllegalStateException("a frame's tail does not have the checksum that its sender gave");
+        }
+        send(frame, tail);
     }
 
     @Override

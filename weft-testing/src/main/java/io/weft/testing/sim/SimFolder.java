@@ -53,6 +53,7 @@ final class SimFolder implements Disk {
     }
 
     private void requireFolder() throws FileNotFoundException {
+        disk.world().requireMayBlock();
         if (removed) {
             throw new FileNotFoundException(path + " was deleted");
         }
@@ -157,6 +158,7 @@ final class SimFolder implements Disk {
     }
 
     private void before(Operation operation, String name) throws IOException {
+        disk.world().requireMayBlock();
         disk.before(operation, path + "/" + name);
     }
 

@@ -36,6 +36,10 @@ final class SimLoop implements Loop {
         return host;
     }
 
+    boolean isOfALane() {
+        return name.startsWith("lane-");
+    }
+
     long freeAtNs() {
         return Math.max(world.nowNs(), busyUntilNs);
     }

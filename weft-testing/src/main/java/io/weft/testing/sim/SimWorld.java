@@ -124,6 +124,13 @@ public final class SimWorld {
         }
     }
 
+    /** Any call of a real disk can take seconds, so a lane's loop must make none. */
+    void requireMayBlock() {
+        if (running != null && running.isOfALane()) {
+            throw new IllegalStateException(running + " must not wait for a disk");
+        }
+    }
+
     SimHost runningHost() {
         return Objects.requireNonNull(running, "only a loop may make this call").host();
     }

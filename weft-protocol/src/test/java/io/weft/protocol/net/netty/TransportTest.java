@@ -1,4 +1,6 @@
 package io.weft.protocol.net.netty;
+import java.util.function.IntConsumer;
+import io.weft.protocol.record.Records;
 
 import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
 import static io.weft.protocol.net.netty.RawFrames.hello;
@@ -81,6 +83,23 @@ class TransportTest {
         for (byte[] body : bodies) {
             assertThat(Arrays.equals(peer.next(), body)).isTrue();
         }
+    }
+
+    @Test
+    void aTailWhoseChecksumIsGivenArrivesOnlyIfItFits() throws Exception {
+        byte[] body = bytes(70_000);
+        int crc = new Records().crc(Unpooled.wrappedBuffer(body), 9, body.length - 9);
+        Peer peer = peer(false, 0);
+        IntConsumer send = claimed -> peer.use(connection -> connection.send(
+                connection.frame(FrameType.BYTES, 0).writeBytes(body, 0, 9),
+                Unpooled.wrappedBuffer(body, 9, body.length - 9),
+                claimed));
+
+        send.accept(crc);
+        assertThat(peer.next()).isEqualTo(body);
+
+        send.accept(crc ^ 1);
+        assertThat(peer.failure().message()).contains("damaged on its way");
     }
 
     @ParameterizedTest
