@@ -228,7 +228,7 @@ public final class Repairer {
             return new Done();
         }
 
-        /** Another report of this node may overtake it. Were it left at that, the copy would be made twice, and later pass for an original. */
+        /** It may be lost, or overtaken by another report of this node. Were it left at that, the copy would be made twice, and later pass for an original. */
         private void report() {
             whole = true;
             long incarnation = cluster.self().incarnation();
@@ -239,7 +239,7 @@ public final class Repairer {
                         reply.send(done);
                     },
                     failure -> {
-                        if (failure.code() == Failure.Code.FENCED
+                        if ((failure.isPassing() || failure.code() == Failure.Code.FENCED)
                                 && cluster.self().incarnation() == incarnation
                                 && ++reports < MOST_REPORTS) {
                             report();
