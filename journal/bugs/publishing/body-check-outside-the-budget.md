@@ -6,9 +6,9 @@
 
 **Cause.** Each lane expanded a batch by itself, into a copy on the heap.
 
-**Fix.** A broker's lanes take turns with batches that expand to over 1 MiB (`BodyCheck`). So the checks take 32 MiB, and 2 MiB for each further lane.
+**Fix.** One thread of a broker checks all batches that expand to over 1 MiB, in turn (`BodyCheck`). So the checks take 32 MiB, and 2 MiB for each further lane.
 
-**Test.** `BodyCheckTest`.
+**Test.** `LargeBodiesTest`.
 
 **Cost.** A lane waits while another expands a large batch. Not measured.
 

@@ -48,7 +48,7 @@ public final class Broker {
     public static void start(Host host, Agent agent, List<Loop> loops, Pusher pusher, FrontRoutes front) {
         List<Host.Lane> lanes = new ArrayList<>();
         List<BrokerLane> started = new CopyOnWriteArrayList<>();
-        BodyCheck bodies = new BodyCheck();
+        BodyCheck bodies = new BodyCheck(host);
         for (int i = 0; i < loops.size(); i++) {
             int number = i;
             Loop loop = loops.get(number);

@@ -193,21 +193,46 @@ final class BrokerLane {
     private void onBatch(LaneClient client, ByteBuf frame, ByteBuffer view, int at, int batchBytes, long nowNs) {
         int index = at + Submissions.BATCH_PREFIX_BYTES;
         require(!batch.wrap(frame, index, batchBytes).isSelection(), "a selection cannot be published");
-        long publisher = batch.publisher();
-        long sequence = batch.firstSequence();
         long confirmed = Submissions.confirmed(frame, at);
-        long principal = client.principal().id();
-        ShardLink shard = shards.of(publisher);
         if (!admission.admits(client, batch, batchBytes)) {
             return;
         }
         int crc = Submissions.batchCrc(frame, at);
         require(checksums.crc(view, index, batchBytes) == crc, "a batch was damaged on its way to the broker");
-        if (!bodies.passes(batch, digests)) {
+        if (BodyCheck.isLarge(batch)) {
+            checkLarge(client, frame.copy(index, batchBytes), crc, confirmed);
+        } else if (BodyCheck.passes(batch, digests)) {
+            store(client, frame, index, batchBytes, crc, confirmed, digests, nowNs);
+        } else {
             admission.refuse(client, batch, BrokerOutcomes.MALFORMED, 0);
-            return;
         }
+    }
 
+    /** A slot that describes no batch keeps its room in the ring meanwhile, which also bounds how many wait. */
+    private void checkLarge(LaneClient client, ByteBuf bytes, int crc, long confirmed) {
+        int batchBytes = bytes.readableBytes();
+        long publisher = batch.publisher();
+        Slot room = ring.take(client, shards.of(publisher), client.principal().id(), publisher, batchBytes);
+        room.describe(Descriptors.ASK, batch.firstSequence(), batch.messages(), confirmed);
+        bodies.checkLarge(bytes, loop, digest -> {
+            ring.free(ring.stored(room.token));
+            batch.wrap(bytes, 0, batchBytes);
+            if (digest == null) {
+                admission.refuse(client, batch, BrokerOutcomes.MALFORMED, 0);
+            } else {
+                store(client, bytes, 0, batchBytes, crc, confirmed, digest, loop.nowNs());
+            }
+            bytes.release();
+            admission.onRoom();
+        });
+    }
+
+    /** For the batch that the lane's reader is at, which has passed its checks. */
+    private void store(LaneClient client, ByteBuf frame, int index, int batchBytes, int crc, long confirmed, DigestWriter digest, long nowNs) {
+        long publisher = batch.publisher();
+        long sequence = batch.firstSequence();
+        long principal = client.principal().id();
+        ShardLink shard = shards.of(publisher);
         SentKey key = null;
         if (KeyedBatches.isKeyed(publisher)) {
             key = keys.check(client, batch);
@@ -235,8 +260,8 @@ final class BrokerLane {
         if (ring.isCrowdedBy(shard)) {
             client.report(BrokerOutcomes.SHARD_BEHIND, publisher, sequence, 0);
         }
-        slot.digest.copyFrom(digests.header());
-        writer.prepend(digests.rows(), batchBytes);
+        slot.digest.copyFrom(digest.header());
+        writer.prepend(digest.rows(), batchBytes);
         writer.append(frame, index, batchBytes, crc, slot.token);
     }
 
