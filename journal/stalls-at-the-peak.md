@@ -44,7 +44,7 @@ Ten brokers sent 3,800 probes a second for 12,600 appends, each with its answer.
 | A replica that has answered within 100 ms is probed only after the silence of a usual sync | 1,200 probes |
 | Of one and a half syncs, for every writer | The crowd of `PacketsTest` asked for credit for 0.07 to 0.26 of its batches in three seeds, where it had for 0.06 to 0.08. `FleetTest` had 61 ms in its first second |
 | And probes of the local replica do not count as pings, which we took for the cause | 0.15 to 0.38 |
-| Or [credit closes only for a queue that lasts](alternatives/close-credit-only-for-a-lasting-queue.patch). One late packet can close it now | 0.16 to 0.25, so that was not the cause either. `FleetTest` had 50 ms, so it is worth a trial on real machines |
+| Or credit closes only for a queue that lasts, as it [does now](one-loop-for-a-lane.md#what-it-broke). One late packet could close it | 0.16 to 0.25, so that was not the cause either. `FleetTest` had 50 ms, so it is worth a trial on real machines |
 | **Of one and a half syncs, only for a writer that spreads** | 750 probes, and a p99 of 87 ms against 90. In `FleetTest`, 0.035 probes for an append, from 0.101 |
 
 Why the crowd asked more was not found. A writer that spreads now notices a frozen replica later, by one and a half syncs less 10 ms.

@@ -45,6 +45,7 @@ final class DelayLimit {
     private long leastNs = NONE;
     private double meanBatchUnits;
     private int samples;
+    private long firstSampleNs = NONE;
     private int peakUnits;
     private long periodEndNs = Long.MIN_VALUE;
 
@@ -80,7 +81,10 @@ final class DelayLimit {
     void steer(int heldUnits, long unqueuedNs, long nowNs) {
         peakUnits = Math.max(peakUnits, heldUnits);
         double fullness = samples == 0 ? 0 : fullness(heldUnits, unqueuedNs);
-        boolean tooSoon = samples == 0 ? heldUnits > 0 : fullness > 1 && samples < LEAST_SAMPLES;
+        firstSampleNs = samples == 0 ? NONE : Math.min(firstSampleNs, nowNs);
+        // One late packet makes many batches late together. Only those that were admitted after it can show a queue.
+        boolean lasts = samples >= LEAST_SAMPLES && nowNs - firstSampleNs >= 2 * unqueuedNs;
+        boolean tooSoon = samples == 0 ? heldUnits > 0 : fullness > 1 && !lasts;
         if (tooSoon || nowNs < periodEndNs) {
             return;
         }
@@ -96,6 +100,7 @@ final class DelayLimit {
         periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
         leastNs = NONE;
         samples = 0;
+        firstSampleNs = NONE;
         peakUnits = 0;
     }
 
