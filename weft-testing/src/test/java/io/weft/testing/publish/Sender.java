@@ -81,6 +81,8 @@ final class Sender implements BatchCallback {
     /** Waits for all outcomes, and checks that each is a position, in send order and given to nobody else. */
     static void assertAllOrdered(SimCluster cluster, List<Sender> senders) {
         for (Sender sender : senders) {
+            // A flush does not wait for what the sender still holds back.
+            cluster.world().runUntil("all is published", Duration.ofSeconds(1), sender.waiting::isEmpty);
             cluster.await(sender.publisher.flushAsync());
             assertThat(sender.failures).isEmpty();
             assertThat(sender.sentNs).isEmpty();
