@@ -1,8 +1,4 @@
 package io.weft.core;
-import io.weft.core.replica.FirstReader;
-import io.weft.core.host.Steps;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -12,6 +8,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Steps;
 import io.weft.core.recovery.FolderCheck;
 import io.weft.core.repair.CopyChecker;
 import io.weft.core.repair.CopyManager;
@@ -24,6 +21,7 @@ import io.weft.core.repair.RoomReporter;
 import io.weft.core.repair.Scrubber;
 import io.weft.core.replica.AppendLane;
 import io.weft.core.replica.FetchLane;
+import io.weft.core.replica.FirstReader;
 import io.weft.core.replica.Pusher;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskIntact;
@@ -47,7 +45,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +70,6 @@ public final class Store {
     private final boolean replayed;
     /** Why an earlier release's journals have not been replayed yet. It belongs to the system loop. */
     private @Nullable Failure unreplayed;
-
 
     private Store(Host host, Agent agent, DiskSet copies, Pusher pusher, List<Loop> lanes) {
         this.host = host;
@@ -239,14 +238,18 @@ public final class Store {
                 .map(loop -> CompletableFuture.supplyAsync(() -> appendLane(loop), loop)
                         .thenApplyAsync(lane -> lane, system.loop()))
                 .toList();
-        Steps.await(system.loop(), Steps.all(starting), started -> {
-            List<Host.Lane> byNumber = new ArrayList<>();
-            for (int number = 0; number < StoreMessages.SYSTEM_LANE; number++) {
-                byNumber.add(started.get(number % started.size()));
-            }
-            byNumber.add(system);
-            host.serve(Service.STORE, byNumber);
-        }, failure -> host.halt("cannot start a lane: " + failure.message()));
+        Steps.await(
+                system.loop(),
+                Steps.all(starting),
+                started -> {
+                    List<Host.Lane> byNumber = new ArrayList<>();
+                    for (int number = 0; number < StoreMessages.SYSTEM_LANE; number++) {
+                        byNumber.add(started.get(number % started.size()));
+                    }
+                    byNumber.add(system);
+                    host.serve(Service.STORE, byNumber);
+                },
+                failure -> host.halt("cannot start a lane: " + failure.message()));
     }
 
     private Host.Lane appendLane(Loop loop) {

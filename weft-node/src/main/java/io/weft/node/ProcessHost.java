@@ -1,5 +1,4 @@
 package io.weft.node;
-import java.util.function.IntUnaryOperator;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,7 +156,8 @@ public final class ProcessHost implements Host, AutoCloseable {
                         service,
                         lanes.stream()
                                 .map(lane -> new Listener.Lane((NettyLoop) lane.loop(), lane.routes()))
-                                .toList(), choice);
+                                .toList(),
+                        choice);
     }
 
     @Override

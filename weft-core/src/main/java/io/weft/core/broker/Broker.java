@@ -8,7 +8,6 @@ import io.weft.core.cluster.ShardRequests;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
-import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Steps;
 import io.weft.core.replica.Pusher;
 import io.weft.protocol.front.Buckets;

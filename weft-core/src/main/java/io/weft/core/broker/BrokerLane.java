@@ -228,7 +228,15 @@ final class BrokerLane {
     }
 
     /** For the batch that the lane's reader is at, which has passed its checks. */
-    private void store(LaneClient client, ByteBuf frame, int index, int batchBytes, int crc, long confirmed, DigestWriter digest, long nowNs) {
+    private void store(
+            LaneClient client,
+            ByteBuf frame,
+            int index,
+            int batchBytes,
+            int crc,
+            long confirmed,
+            DigestWriter digest,
+            long nowNs) {
         long publisher = batch.publisher();
         long sequence = batch.firstSequence();
         long principal = client.principal().id();

@@ -1,5 +1,4 @@
 package io.weft.core.host;
-import java.util.function.IntUnaryOperator;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.protocol.memory.MemoryBudget;
@@ -9,6 +8,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.quota.Accounts;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** All that a node gets from the world. A process and the simulator each provide one. Any loop may call it. */

@@ -29,7 +29,9 @@ public final class FirstReader {
 
     /** Whether a new connection that asks for a lane number gets the place. Any thread may call it. */
     public synchronized boolean takes(int asked) {
-        boolean takes = asked >= FetchMessages.WHOLE_PUSH_LANES && loop.nowNs() - keptUntilNs >= 0 && !pusher.hasReadersOn(loop);
+        boolean takes = asked >= FetchMessages.WHOLE_PUSH_LANES
+                && loop.nowNs() - keptUntilNs >= 0
+                && !pusher.hasReadersOn(loop);
         if (takes) {
             keptUntilNs = loop.nowNs() + Times.CALL_NS;
         }

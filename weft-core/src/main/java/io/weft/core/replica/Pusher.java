@@ -275,7 +275,12 @@ public final class Pusher {
                 ByteBuf items = Objects.requireNonNull(audience.items).bytes();
                 audience.items = null;
                 if (items.isReadable()) {
-                    sendTo(audience.sessions, segment, audience.firstOffset, items, selector.checksums().crc(items, 0, items.writerIndex()));
+                    sendTo(
+                            audience.sessions,
+                            segment,
+                            audience.firstOffset,
+                            items,
+                            selector.checksums().crc(items, 0, items.writerIndex()));
                     woken += audience.lastRound == round ? 0 : audience.sessions.size();
                     audience.lastRound = round;
                 }

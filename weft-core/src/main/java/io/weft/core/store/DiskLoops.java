@@ -90,7 +90,13 @@ public final class DiskLoops {
 
     /** {@code onDone} gets what the action threw, or null. */
     void run(Action action, Consumer<@Nullable IOException> onDone) {
-        submit(() -> { action.run(); return action; }, done -> onDone.accept(null), onDone::accept);
+        submit(
+                () -> {
+                    action.run();
+                    return action;
+                },
+                done -> onDone.accept(null),
+                onDone::accept);
     }
 
     private final class Worker {

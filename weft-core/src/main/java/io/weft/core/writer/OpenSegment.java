@@ -1,5 +1,4 @@
 package io.weft.core.writer;
-import io.weft.protocol.record.Records;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.segment.SegmentInfo;
@@ -9,6 +8,7 @@ import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.Arrays;
 

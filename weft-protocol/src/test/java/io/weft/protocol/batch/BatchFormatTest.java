@@ -1,5 +1,4 @@
 package io.weft.protocol.batch;
-import io.weft.protocol.record.Crcs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.weft.protocol.record.Crcs;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;

@@ -1,5 +1,4 @@
 package io.weft.testing.sim;
-import io.weft.protocol.record.Records;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,6 +15,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -25,14 +25,19 @@ class LargeBodiesTest {
 
     @Test
     void theyKeepTheirOrderAmongSmallOnesAndLeaveNothingInTheRing() {
-        Publisher publisher = cluster.await(
-                cluster.client("app").publisher().compression(Compression.ZSTD).maxMessageBytes(2 * LARGE_BYTES).openAsync());
+        Publisher publisher = cluster.await(cluster.client("app")
+                .publisher()
+                .compression(Compression.ZSTD)
+                .maxMessageBytes(2 * LARGE_BYTES)
+                .openAsync());
 
         List<CompletableFuture<Long>> positions = IntStream.range(0, 12)
                 .mapToObj(i -> publisher.publish("t", new byte[i % 3 == 0 ? LARGE_BYTES : 10]))
                 .toList();
 
-        assertThat(positions).map(cluster::await).isEqualTo(LongStream.range(0, 12).boxed().toList());
+        assertThat(positions)
+                .map(cluster::await)
+                .isEqualTo(LongStream.range(0, 12).boxed().toList());
         assertRingsAreEmpty();
     }
 
@@ -56,7 +61,8 @@ class LargeBodiesTest {
     private void assertRingsAreEmpty() {
         cluster.world().run(ofSeconds(1));
         assertThat(cluster.machines())
-                .flatMap(machine -> machine.host().metrics().get("weft.broker.ring.use").gauges())
+                .flatMap(machine ->
+                        machine.host().metrics().get("weft.broker.ring.use").gauges())
                 .allSatisfy(use -> assertThat(use.value()).isZero());
     }
 }

@@ -1,10 +1,10 @@
 package io.weft.protocol.net.netty;
-import io.weft.protocol.record.Crcs;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.record.Crcs;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

@@ -1,6 +1,4 @@
 package io.weft.protocol.net.netty;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -24,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,4 @@
 package io.weft.protocol.net.netty;
-import java.util.function.IntConsumer;
-import io.weft.protocol.record.Records;
 
 import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
 import static io.weft.protocol.net.netty.RawFrames.hello;
@@ -15,6 +13,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
