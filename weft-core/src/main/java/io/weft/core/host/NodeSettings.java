@@ -38,7 +38,7 @@ public final class NodeSettings {
     public static final Setting<String> RACK = Setting.text("rack", "", "The rack's name. Copies spread over racks");
     public static final int MAX_LANES = 8;
     public static final Setting<Integer> LANES =
-            Setting.number("lanes", lanesFor(1), 1, MAX_LANES, "Threads for each of the roles that move payloads");
+            Setting.number("lanes", lanesFor(1), 1, MAX_LANES, "Threads that take batches and write their copies");
 
     public static final List<Setting<?>> ALL =
             List.of(CLUSTER_ID, NODE_ID, LISTEN, ADVERTISE, ROLES, SEEDS, FAULTS, MACHINE, RACK, LANES);

@@ -24,7 +24,13 @@ public final class FirstReader {
 
     /** It serves pushes alone, which never wait for a disk. */
     public Host.Lane lane() {
-        return new Host.Lane(loop, pusher.addTo(new Routes().limitMessages(0), loop));
+        return new Host.Lane(
+                loop, pusher.addTo(new Routes().limitMessages(0).onClose((session, cause) -> onLeft()), loop));
+    }
+
+    /** A reader that stumbles at its start is back within a second. */
+    private synchronized void onLeft() {
+        keptUntilNs = loop.nowNs();
     }
 
     /** Whether a new connection that asks for a lane number gets the place. Any thread may call it. */

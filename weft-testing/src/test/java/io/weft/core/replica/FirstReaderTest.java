@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FirstReaderTest {
     private final SimWorld world = new SimWorld(1);
@@ -33,8 +35,10 @@ class FirstReaderTest {
         assertThat(first.takes(WHOLE_PUSH_LANES + 1)).isTrue();
     }
 
-    @Test
-    void aReaderKeepsThePlaceUntilItLeaves() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5000})
+    void aReaderKeepsThePlaceUntilItLeaves(int staysMs) {
+        assertThat(first.takes(WHOLE_PUSH_LANES)).isTrue();
         host.serve(Service.FETCH, List.of(first.lane()));
         Loop reader = world.machine("reader:1").newLoop();
         List<Session> sessions = new ArrayList<>();
@@ -42,11 +46,11 @@ class FirstReaderTest {
             sessions.add(Session.connect(reader, new Endpoint("broker:1", Service.FETCH), new Routes()));
             sessions.get(0).tell(new FetchMessages.Push());
         });
-        world.run(Duration.ofSeconds(5));
+        world.run(Duration.ofMillis(staysMs));
         assertThat(first.takes(WHOLE_PUSH_LANES)).isFalse();
 
         reader.execute(sessions.get(0)::close);
-        world.run(Duration.ofSeconds(1));
+        world.run(Duration.ofMillis(100));
         assertThat(first.takes(WHOLE_PUSH_LANES)).isTrue();
     }
 }
