@@ -36,6 +36,14 @@ A count for each poll would still rise for all that come with the poison message
 
 The window is of positions, since the reader cannot see ahead without expanding batches. A limit of *n* messages is therefore a limit of *n* positions. A wider window would count messages that the poll does not return.
 
+Counting doubles the round trips of a loop that commits after each poll, and so halves its rate. These are messages of 200 bytes a second, for one member and three nodes on four cores of an overloaded machine, in one run each. Only the ratios mean anything.
+
+| Limit of a poll | Not counting | Counting |
+| --- | --- | --- |
+| None | 467,000 | 260,000 |
+| 100 | 8,700 | 4,600 |
+| 1 | 104 | 45 |
+
 ## Skipping
 
 Moving the slot's commit past the message would pass the slot's earlier uncommitted messages too. So the group records the one position, and members leave it out. The shard does not know the message's slot, and keeps the position until all slots are past it.
@@ -54,3 +62,10 @@ The old alert needed a lag of a million messages, which a stuck queue of jobs ne
 
 It is sought only for bookmarks with a lag, and only for a second, after which lags are answered without it. The reason comes from soft state in the shard, so a failover starts its counts afresh.
 The age is the difference of two machines' clocks: the root leader's, and that of the node that answers.
+
+## The page
+
+A group that is behind has a badge and a notice of its own, so that the cluster's badge still tells of the cluster. A click opens the group.
+
+Showing the message itself, and browsing a topic, are not in the product. [alternatives/page-shows-messages.patch](alternatives/page-shows-messages.patch) has both, on `GET /v1/messages`, with a test in a browser that fails.
+That API refuses every request of a web page, which keeps other sites from a cluster's messages. What is left is to decide whether the page's own reads may pass. Without TLS, a site that rebinds its name to a node counts as the same origin, so that alone is not enough.

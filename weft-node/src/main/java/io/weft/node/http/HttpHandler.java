@@ -128,7 +128,9 @@ public final class HttpHandler implements Consumer<Channel> {
 
     private void serveSite(Exchange exchange, String path) {
         site.probe(path)
-                .orElseGet(() -> callers.identify(exchange).thenCompose(principal -> site.get(path, principal)))
+                .orElseGet(() -> callers.identify(exchange)
+                        .thenCompose(principal -> site.get(
+                                new QueryStringDecoder(exchange.request().uri()), principal)))
                 .exceptionally(thrown -> {
                     if (thrown.getCause() instanceof ApiException refusal) {
                         Answer line = Answer.line(refusal.status(), String.valueOf(refusal.getMessage()));

@@ -1,5 +1,7 @@
 package io.weft.node.watch;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -9,9 +11,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.weft.client.GroupLag;
 import io.weft.client.Lag;
 import io.weft.client.Trouble;
+import io.weft.client.WeftException;
 import io.weft.core.Node;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
@@ -20,10 +24,12 @@ import io.weft.core.membership.Health;
 import io.weft.core.membership.ReturnGate;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -77,6 +83,7 @@ public final class Site {
             @Nullable Long lag,
             @Nullable Long lost,
             @Nullable Long behindMs,
+            @Nullable Long oldestUnread,
             @Nullable String why) {
         static GroupRow of(WatchedGroup group, Optional<GroupLag> counted, Principal watcher) {
             Lag lag = counted.flatMap(GroupLag::lag).orElse(null);
@@ -89,6 +96,10 @@ public final class Site {
                     lag == null ? null : lag.lost(),
                     counted.flatMap(GroupLag::behind)
                             .map(behind -> behind.age().toMillis())
+                            .orElse(null),
+                    counted.flatMap(GroupLag::behind)
+                            .flatMap(
+                                    behind -> behind.position().stream().boxed().findAny())
                             .orElse(null),
                     counted.flatMap(GroupLag::trouble).map(Trouble::detail).orElse(null));
         }
@@ -137,11 +148,13 @@ public final class Site {
                 : Optional.empty();
     }
 
-    public CompletableFuture<Answer> get(String path, Principal watcher) {
-        return onLoop(() -> switch (path) {
+    public CompletableFuture<Answer> get(QueryStringDecoder url, Principal watcher) {
+        return onLoop(() -> switch (url.rawPath()) {
             case "/" -> file("page.html", "text/html");
             case "/page.css" -> file("page.css", "text/css");
             case "/page.js" -> file("page.js", "text/javascript");
+            case "/detail.js" -> file("detail.js", "text/javascript");
+            case "/group" -> group(url, watcher);
             case "/overview" -> overview(watcher);
             case "/metrics" -> metrics(watcher);
             default -> completedFuture(Answer.line(NOT_FOUND, "no such page. Try /, /metrics, /health or /ready"));
@@ -211,12 +224,35 @@ public final class Site {
                         loop);
     }
 
-    private Answer asJson(Overview overview) {
+    private CompletableFuture<Answer> group(QueryStringDecoder url, Principal watcher) {
+        String name;
+        try {
+            name = String.join("\0", url.parameters().getOrDefault("name", List.of()));
+        } catch (IllegalArgumentException badEscape) {
+            name = "";
+        }
+        if (!GroupMessages.isValidName(name)) {
+            return completedFuture(Answer.line(BAD_REQUEST, "give one name: " + GroupMessages.NAME_RULE));
+        } else if (!watcher.may(Principal.Right.WATCH, name)) {
+            return completedFuture(Answer.line(FORBIDDEN, "no right to that group: use credentials that have it"));
+        }
+        return survey().detail(name)
+                .handleAsync(
+                        (detail, thrown) -> thrown == null
+                                ? asJson(detail)
+                                : thrown.getCause() instanceof WeftException failure
+                                                && failure.code() == Failure.Code.NOT_FOUND
+                                        ? Answer.line(NOT_FOUND, "there is no such group")
+                                        : Answer.line(SERVICE_UNAVAILABLE, "the group does not answer: try again"),
+                        loop);
+    }
+
+    private Answer asJson(Record shown) {
         if (json == null) {
             json = new ObjectMapper();
         }
         try {
-            return Answer.ok("application/json", json.writeValueAsString(overview));
+            return Answer.ok("application/json", json.writeValueAsString(shown));
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

@@ -131,6 +131,11 @@ final class Survey {
         return new Totals(all.atMs, topics);
     }
 
+    /** Unlike the others it is not shared, and fails if the group cannot be described. */
+    CompletableFuture<GroupDetail> detail(String group) {
+        return weft.groups().describeAsync(group).thenApply(GroupDetail::of);
+    }
+
     CompletableFuture<Sample> sample() {
         return sample.get();
     }

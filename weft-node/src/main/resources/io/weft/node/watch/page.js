@@ -1,4 +1,6 @@
 // Fetches the overview every second and draws it. Whatever comes from the cluster enters the page as text nodes only.
+import {age, onChosen, openGroup} from './detail.js';
+
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 8000;
 const SPAN_MS = 60_000;
@@ -16,7 +18,6 @@ function scaled(value, units) {
 const count = (value) => scaled(value, ['', 'k', 'M', 'G']);
 const bytes = (value) => scaled(value, [' B', ' kB', ' MB', ' GB', ' TB', ' PB']);
 const time = (ms) => scaled(ms, [' ms', ' s']);
-const age = (ms) => ms < 120e3 ? `${Math.floor(ms / 1000)} s` : ms < 7200e3 ? `${Math.floor(ms / 60e3)} min` : `${Math.floor(ms / 3600e3)} h`;
 
 const CHARTS = [
   {id: 'messages', format: count, least: 10, series: {ordered: 'a second'}},
@@ -112,8 +113,14 @@ function runs(points, key) {
 
 function fillTable(id, rows) {
   const columns = find(`#${id} thead tr`).cells;
-  find(`#${id} tbody`).replaceChildren(
-      ...rows.map((row) => html('tr', '', ...row.map((cell, i) => html('td', columns[i].className, cell)))));
+  const body = find(`#${id} tbody`);
+  // Rows stay, so that a redraw takes neither the focus nor a click.
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((row, at) => {
+    const shown = body.rows[at] ?? body.insertRow();
+    row.forEach((cell, i) => Object.assign(shown.cells[i] ?? shown.insertCell(), {className: columns[i].className}).replaceChildren(cell));
+    if (body.parentElement.classList.contains('choices')) shown.tabIndex = 0;
+  });
 }
 
 function nodeRow(node, {status, sample, summary}, rate) {
@@ -165,7 +172,6 @@ function draw(overview, points) {
   else if (status.slowStages.length > 0) showState('warn', survives < status.faults ? 'degraded' : 'slow', slowness(status));
   else if (status.warnings.length > 0) showState('warn', 'degraded', `Node ${status.warnings[0].node}: ${status.warnings[0].detail}.`);
   else if (!healthy) showState('warn', 'degraded');
-  else if (groups.some((group) => group.why)) showState('warn', 'groups behind', lateness(groups));
   else showState('good', 'healthy');
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
@@ -175,6 +181,9 @@ function draw(overview, points) {
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '') +
       (status.segmentsInTooFewRacks > 0 ? ` · segments in too few racks: ${status.segmentsInTooFewRacks}` : '');
   find('#groups-note').textContent = groups.length > 0 ? 'lag and lost count their own messages' : 'none to show';
+  const late = groups.filter((group) => group.why).length;
+  Object.assign(find('#late'), {hidden: late === 0, textContent: `${late} ${late === 1 ? 'group is' : 'groups are'} behind`});
+  Object.assign(find('#lateness'), {hidden: late === 0, textContent: lateness(groups)});
   CHARTS.forEach((chart) => drawChart(chart, points));
   fillTable('nodes', status.nodes.map((node) => nodeRow(node, overview, points.at(-1)?.byNode.get(node.id))));
   fillTable('shards', status.shards.map((shard) =>
@@ -182,7 +191,7 @@ function draw(overview, points) {
   fillTable('groups', groups.map((group) => [
     group.name, group.topics.join(', ') || (group.mode === 'offsets' ? '–' : 'all'), group.mode, group.members,
     group.lag?.toLocaleString('en') ?? NONE, group.lost?.toLocaleString('en') ?? NONE,
-    group.behindMs === null ? NONE : html('span', group.why ? 'badge warn' : '', age(group.behindMs)),
+    group.behindMs === null ? NONE : age(group.behindMs),
   ]));
 }
 
@@ -207,6 +216,7 @@ async function fetchOverview() {
 
 let points = [];
 let previous;
+onChosen('groups', (name) => openGroup(name, previous?.groups.find((group) => group.name === name)));
 for (;;) {
   const pause = new Promise((resume) => setTimeout(resume, PERIOD_MS));
   try {
