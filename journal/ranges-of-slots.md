@@ -38,3 +38,6 @@ A group that ran before the upgrade keeps its old pieces until it has been empty
 ## A rolling restart
 
 `RollingRestartTest` restarts all 256 members of a simulated group under load, without waiting for a slot to come back. No message came twice. The longest wait of a message whose own member was not restarting was 280 ms.
+
+One run on three real nodes did the same in 30 s, at 500 messages a second, with all processes on four cores of a busy machine. All 18,785 messages came once. Other keys waited 8 ms at the median, 39 ms at p99 and 101 ms at most, against 8, 29 and 64 ms before the restarts.
+A restarting member's own keys waited up to 519 ms. An earlier attempt was cut off after 90 s with no result, and the cause was not found.
