@@ -68,6 +68,20 @@ A deletion must not settle while a staged batch can still commit into the topic.
 Waiting for the transaction could take a day, and would block the transaction's own next batch to that topic. Bringing the topic back in doubt would undo unrelated deletions.
 So the deletion waits 5 s and then aborts, which every program must handle anyway. It can hit a long transaction of other topics by chance. Reading the batch's digest rows would make it exact.
 
+## Figures
+
+These are from four cores of a machine whose host took up to 45% of their time, with the data in memory. They show proportions, and no more.
+
+| Question | Result |
+| --- | --- |
+| `weft bench transactions`, five nodes, 16 workers, ten messages and a group's commit | 383 and 1,077 commits a second, with medians of 36 and 12.5 ms. On a busy disk, 214 and 67 ms |
+| One worker | Medians of 17 and 21 ms, where a plain publish took 11. A commit waits for four syncs in a row, and a publish for two |
+| The same copier on three brokers of Kafka 4.4, synced | 15 and 18 commits a second, with medians of 800 ms and more. That is so low that the starved machine or the set-up must be its cause, so it settles nothing |
+| One commit of 1 GiB | 65 and 122 ms. Plain publishes beside the staging and the commit had a p99 under 90 ms in each second |
+| Ordering 300,000 plain batches a second, before and after, in turn | 0.37, 0.33 and 0.42 cores in the shard, against 0.34, 0.43 and 0.43. Runs differed by more than the builds |
+
+Not tried: sending the commit before the last batch is staged, and applying a group's commit in the same slice when one shard has both. Each would save about one sync of the four.
+
 ## Checks
 
 `spec/transactions.pml` has ten guards, and finds a bug without each. `weft-testing/simulate --transactions` runs a pool of workers amid random faults, and the product simulation has two transactors among its other writers, and one transaction that is left open.

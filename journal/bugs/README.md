@@ -90,6 +90,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 | [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
+| [transaction-abort-passes-messages](transaction-abort-passes-messages.md) | An abort after a seek passed the aborted messages |
+| [transaction-takes-foreign-reader](transaction-takes-foreign-reader.md) | A transaction with a reader of another client committed without its group |
 | [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [scale-lost-zone-loses-acknowledged](scale-lost-zone-loses-acknowledged.md) | After congestion, one zone held every copy, and status said that all was well |

@@ -292,7 +292,9 @@ public final class Reader implements AutoCloseable {
      * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
-        if (seeker.isToldPosition(position)) {
+        if (transactions != null && transactions.acceptsLoss(position)) {
+            return;
+        } else if (seeker.isToldPosition(position)) {
             checkIdle();
             seeker.repeatFrom(position);
         } else {
@@ -456,7 +458,11 @@ public final class Reader implements AutoCloseable {
         return inGroup(commits);
     }
 
-    ReaderTransactions transactions() {
+    /** Another client may be of another cluster or user, whose groups could not ask about its transactions. */
+    ReaderTransactions transactions(Weft of) {
+        if (!weft.equals(of)) {
+            throw new IllegalArgumentException("a transactor and its reader must be opened from the same Weft");
+        }
         checkIdle();
         return inGroup(transactions);
     }

@@ -76,7 +76,25 @@ final class ReaderTransactions {
         phase = Phase.UNKNOWN;
     }
 
-    void rewindIfAborted() {
+    /** After a loss it waits, since the application may yet accept that, which it must do from where it was told. */
+    void onEnded() {
+        if (seeker.kept() == Seeker.NOWHERE) {
+            rewindIfAborted();
+        }
+    }
+
+    /** Comes before a seek. Returns true if that accepts a loss after an abort, and has been made: it passes no aborted message. */
+    boolean acceptsLoss(long position) {
+        boolean accepts =
+                phase == Phase.ABORTED && reader.isIdle() && position != Seeker.NOWHERE && position == seeker.kept();
+        if (accepts) {
+            seeker.seek(position);
+        }
+        rewindIfAborted();
+        return accepts;
+    }
+
+    private void rewindIfAborted() {
         if (phase == Phase.ABORTED && reader.isIdle()) {
             phase = Phase.NONE;
             seeker.rewind(doneBefore == null ? commits.owned().copyDone() : doneBefore);

@@ -55,6 +55,11 @@ final class Seeker {
         keptPosition = NOWHERE;
     }
 
+    /** Where the last poll has said that reading can go on after a loss, or {@link #NOWHERE}. */
+    long kept() {
+        return keptPosition;
+    }
+
     boolean isToldPosition(long position) {
         return toldPosition != NOWHERE && position == toldPosition && position != keptPosition;
     }

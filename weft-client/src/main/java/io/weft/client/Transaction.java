@@ -223,7 +223,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     private void settleReader() {
-        Optional.ofNullable(reader).ifPresent(ReaderTransactions::rewindIfAborted);
+        Optional.ofNullable(reader).ifPresent(ReaderTransactions::onEnded);
     }
 
     private void checkOpen() {

@@ -80,7 +80,7 @@ public final class Transactor implements AutoCloseable {
     }
 
     /**
-     * Begins one that also commits for a reader's group. It covers all that the reader has returned since its last commit, before this
+     * Begins one that also commits for the group of a reader of the same {@link Weft}. It covers all that the reader has returned since its last commit, before this
      * call and after. Until it ends, only the reader's thread may commit or abort it, and the reader makes no other commit.
      */
     public Transaction begin(Reader reader) {
@@ -93,7 +93,7 @@ public final class Transactor implements AutoCloseable {
     }
 
     public CompletableFuture<Transaction> beginAsync(Reader reader) {
-        return start(reader.transactions());
+        return start(reader.transactions(weft));
     }
 
     /** Aborts the transaction that is open, if one is. */

@@ -212,13 +212,13 @@ public final class AssignedSlots {
     }
 
     /**
-     * Takes back all that was handed over beyond a {@link #copyDone copy} from this assignment, and every receipt. Reading must start
+     * Takes back all that was handed over beyond a {@link #copyDone copy} from this assignment, every seek past that, and every receipt. Reading must start
      * afresh, at {@link #lowest}.
      */
     public void rewind(long[] doneBefore, long reached) {
         slots.stream().forEach(slot -> {
             heldSince[slot] = pass.number() + 1;
-            begin(slot, Math.max(doneBefore[slot], sought[slot]));
+            begin(slot, doneBefore[slot]);
         });
         lostWork = false;
         beginPass(reached);

@@ -216,8 +216,8 @@ public final class Membership {
             stored = null;
             CommitPassing pending =
                     losses == null ? new CommitPassing(commit, Slots.NONE, List.of(), 0) : losses.with(commit);
-            return GuardedChange.unguarded(
-                    home.client(), new PrepareCommit(transaction, pending, losses != null, 0), leftNs);
+            PrepareCommit prepare = new PrepareCommit(transaction, pending, losses != null, 0);
+            return (onDone, onFailure) -> home.client().ask(prepare, leftNs, onDone, onFailure);
         }
         Call<Done> bare = GuardedChange.unguarded(home.client(), commit, leftNs);
         if (losses == null || hasStored(commit, losses)) {

@@ -3,12 +3,15 @@ package io.weft.testing.transaction;
 import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.weft.client.Message;
 import io.weft.client.OutcomeUnknownException;
 import io.weft.client.Reader;
 import io.weft.client.Receipt;
 import io.weft.client.Transaction;
 import io.weft.client.Transactor;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
@@ -22,6 +25,7 @@ import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
 import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -180,6 +184,61 @@ class GroupCommitTest {
 
         assertThatThrownBy(() -> reader.poll(Duration.ZERO)).hasMessageContaining("open another");
         assertThat(group().positions()).containsOnly(INPUT.size());
+    }
+
+    @Test
+    void anAbortAlsoTakesBackASeekPastWhatItCovered() {
+        Reader reader = member(desk.weft);
+        desk.poll(reader);
+        Transaction transaction = begin(reader);
+        reader.seek(INPUT.size());
+
+        desk.await(transaction.abortAsync());
+
+        assertThat(desk.poll(reader)).isEqualTo(INPUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptingOneTopicsLossPassesNoAbortedMessageOfAnother(boolean abortsFirst) {
+        desk.publish("gone", List.of("lost"));
+        desk.publish("in", List.of("last"));
+        Reader reader =
+                desk.await(desk.weft.reader().topics("in", "gone").group("g").openAsync());
+        List<Message> first = new ArrayList<>();
+        while (first.size() < 4) {
+            desk.run(100);
+            first.addAll(reader.poll(Duration.ZERO, 4 - first.size()));
+        }
+        Transaction transaction = begin(reader);
+        desk.await(desk.weft.admin().topics().delete("gone"));
+        desk.run(5_000);
+        reader.freeBuffers();
+        TrimmedException told = catchThrowableOfType(TrimmedException.class, () -> desk.poll(reader));
+
+        if (!abortsFirst) {
+            reader.seek(told.start());
+        }
+        desk.await(transaction.abortAsync());
+        transaction.close();
+        if (abortsFirst) {
+            reader.seek(told.start());
+        }
+
+        assertThat(desk.poll(reader))
+                .startsWith(INPUT.toArray(String[]::new))
+                .endsWith("last")
+                .hasSize(INPUT.size() + 1);
+    }
+
+    /** It could be of another cluster, or of a user whom the transactor's shard tells nothing. */
+    @Test
+    void aReaderOfAnotherClientIsRefused() {
+        Reader foreign = member(desk.cluster.client("other"));
+
+        assertThatThrownBy(() -> transactor.beginAsync(foreign)).hasMessageContaining("the same Weft");
+
+        desk.await(desk.stage(transactor, "goes on").commitAsync());
     }
 
     private Reader member(Weft weft) {
