@@ -220,7 +220,7 @@ public final class Assembler implements ChunkSource {
             }
             FetchWindow window = unstarted != null
                     ? unstarted
-                    : entries.take(cutPosition, (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
+                    : entries.take(cutPosition, reachedPosition(), (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
             cutPosition = window.endPosition();
             unstarted = window;
             if (!takeMemory(window)) {
@@ -237,6 +237,10 @@ public final class Assembler implements ChunkSource {
         if (failure != null && !closed && pending.isEmpty() && !hasWork()) {
             fail(failure);
         }
+    }
+
+    private long reachedPosition() {
+        return pending.isEmpty() ? cutPosition : pending.element().window.firstPosition();
     }
 
     private boolean hasWork() {

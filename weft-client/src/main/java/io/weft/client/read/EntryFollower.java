@@ -45,6 +45,7 @@ final class EntryFollower {
             .onArriving(this::onArriving)
             .onClose(this::onEnd);
     private final Delays delays;
+    private final TailWatch tail = new TailWatch();
     private final ByteBuf queue = Unpooled.buffer(0);
 
     /** The position of the first entry in the queue. */
@@ -109,8 +110,8 @@ final class EntryFollower {
         return failure;
     }
 
-    /** Takes entries until their records reach the given size. There must be some. */
-    FetchWindow take(long from, int bytes) {
+    /** Takes entries until their records reach the given size. There must be some. The reader has all bytes below {@code reached}. */
+    FetchWindow take(long from, long reached, int bytes) {
         int end = queue.readerIndex();
         int last = Math.min(queue.writerIndex(), end + FetchWindow.MAX_ENTRIES * Entries.BYTES);
         long position = queuedPosition;
@@ -121,8 +122,9 @@ final class EntryFollower {
         }
         byte[] entries = new byte[end - queue.readerIndex()];
         queue.readBytes(entries).discardSomeReadBytes();
-        FetchWindow window =
-                new FetchWindow(Unpooled.wrappedBuffer(entries), taken, queuedPosition, from, Math.min(position, to));
+        boolean atTail = tail.keepsUpAt(reached, !hasEntries(), context.loop().nowNs());
+        FetchWindow window = new FetchWindow(
+                Unpooled.wrappedBuffer(entries), taken, queuedPosition, from, Math.min(position, to), atTail);
         queuedPosition = position;
         grantCredit();
         return window;
@@ -234,7 +236,8 @@ final class EntryFollower {
 
     private void onEntries(Session sender, ByteBuf frame) {
         MalformedException.require(frame.readableBytes() >= Long.BYTES, "truncated entries");
-        long position = frame.readLong();
+        long first = frame.readLong();
+        long position = first & ~Entries.RECENT;
         ByteBuf body = filter == null ? frame : PackedEntries.unpack(frame);
         MalformedException.require(body.readableBytes() % Entries.BYTES == 0, "truncated entries");
         MalformedException.require(!body.isReadable() || position <= nextPosition, "a gap in the entries");
@@ -257,6 +260,7 @@ final class EntryFollower {
             body.skipBytes(Entries.BYTES);
         }
         if (body.isReadable()) {
+            tail.onEntries(position, (first & Entries.RECENT) != 0, context.loop().nowNs());
             enqueue(position, body);
             onNews.run();
         }

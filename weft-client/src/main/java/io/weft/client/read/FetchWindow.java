@@ -43,6 +43,7 @@ final class FetchWindow {
     private final long firstEntryPosition;
     private final long from;
     private final long to;
+    private final boolean atTail;
     private final List<Fetcher.Fetch> fetches = new ArrayList<>();
     private final List<ByteBuf> buffers = new ArrayList<>();
     private long[] positions = {};
@@ -53,7 +54,8 @@ final class FetchWindow {
     private int unplaced;
     private boolean over;
 
-    FetchWindow(ByteBuf entries, int bytes, long firstEntryPosition, long from, long to) {
+    FetchWindow(ByteBuf entries, int bytes, long firstEntryPosition, long from, long to, boolean atTail) {
+        this.atTail = atTail;
         this.entries = entries;
         this.bytes = bytes;
         this.firstEntryPosition = firstEntryPosition;
@@ -64,6 +66,10 @@ final class FetchWindow {
     /** The size of the records that are wanted. Gaps can add twice as much again, plus one gap. */
     int bytes() {
         return bytes;
+    }
+
+    long firstPosition() {
+        return from;
     }
 
     long endPosition() {
@@ -282,10 +288,7 @@ final class FetchWindow {
                     onProgress.accept((int) ((long) bytes * unplaced / order.length));
                 }
             };
-            fetches.add(
-                    filter == null
-                            ? context.fetcher().fetch(segment(first), ranges[0], ranges[1], onBytes, this::fail)
-                            : context.fetcher().select(segment(first), ranges, filter, onBytes, this::fail));
+            fetches.add(context.fetcher().select(segment(first), ranges, filter, atTail, onBytes, this::fail));
         }
 
         private void finishIfWhole() {

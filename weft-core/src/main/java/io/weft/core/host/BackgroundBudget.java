@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * The bytes a second that a node spends on work that can wait. They halve when appends take longer than they do without that
- * work, and grow while they do not. There is a floor, so all such work ends. With no appends there is no limit, except
+ * work, and grow while they do not. Somebody waits for readers, so those yield only to delays above the {@link UsualPeak}. There is a floor, so all such work ends. With no appends there is no limit, except
  * for readers while the log grows elsewhere. Any loop may call it.
  */
 public final class BackgroundBudget {
@@ -32,6 +32,9 @@ public final class BackgroundBudget {
 
     /** Work comes in steps of about this much of its rate, so that no burst is long enough to hold up an append. */
     private static final long STEP_NS = 5_000_000;
+
+    /** Readers may raise the delay to so many times its usual peak. */
+    private static final double PEAK_MARGIN = 1.25;
 
     private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
     private double appendedBytesPerS;
@@ -129,22 +132,22 @@ public final class BackgroundBudget {
 
     /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
     private synchronized boolean onInterval(
-            boolean overTarget, boolean recurring, long bytes, long published, long tookNs, long nowNs) {
+            boolean overTarget, double ofPeak, long bytes, long published, long tookNs, long nowNs) {
         advance(nowNs);
         lullNs = nowNs + Math.max(lullNs - nowNs, Math.min(QUIET_NS, 2 * tookNs));
         appendedBytes += bytes;
         publishedBytes += published;
         appendedNs = nowNs;
         for (Account account : accounts.values()) {
-            account.delayed |= overTarget && !(recurring && account.hasReadersWaited());
+            account.delayed |= overTarget && (account.work != Work.CATCHING_UP || ofPeak > PEAK_MARGIN);
+            account.ofPeak = Math.max(account.ofPeak, ofPeak);
         }
         return accounts.values().stream().allMatch(Account::isBlameless);
     }
 
-    /** A rate that is halved every few intervals stays below this, though it grows in between. */
-    private synchronized boolean areReadersHeldDown() {
-        Account readers = account(Work.CATCHING_UP);
-        return readers.usedBytesPerS < 3 * readers.floorBytesPerS();
+    /** Whether readers have given way for a while, so that the delay which is left is not theirs. */
+    private synchronized boolean haveReadersYielded() {
+        return account(Work.CATCHING_UP).yieldedNs > 4 * INTERVAL_NS;
     }
 
     private void advance(long nowNs) {
@@ -225,6 +228,14 @@ public final class BackgroundBudget {
 
         boolean delayed;
 
+        /** The worst delay of this interval, as a part of its signal's usual peak. Zero if none has reported. */
+        double ofPeak;
+
+        /** The most that it has used, which fades within seconds, and for how long it has taken far less, or little more than its floor. */
+        double lateMostBytesPerS;
+
+        long yieldedNs;
+
         Account(Work work) {
             this.work = work;
         }
@@ -261,11 +272,6 @@ public final class BackgroundBudget {
             return work == Work.SCRUB || usedBytesPerS < 1.5 * measure.floorBytesPerS();
         }
 
-        /** The floor lets only one reader gain on the tail, so in the end readers must not yield to what they do not cause. */
-        boolean hasReadersWaited() {
-            return work == Work.CATCHING_UP && busyNs > PATIENCE_NS;
-        }
-
         double urgentBytesPerS() {
             return work == Work.REPAIR && busyNs > PATIENCE_NS
                     ? Math.min(URGENT_BYTES_PER_S, LEAST_BYTES_PER_S * StrictMath.pow(2, (busyNs - PATIENCE_NS) / 1e9))
@@ -287,16 +293,30 @@ public final class BackgroundBudget {
             paidBytes = 0;
             long changeNs = usedBytesPerS > LEAST_BYTES_PER_S / 16.0 ? Math.min(elapsedNs, QUIET_NS) : -elapsedNs;
             busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
-            // Many readers overshoot together, which a busy broker's publishers would feel.
-            double growth = work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
+            lateMostBytesPerS = Math.max(usedBytesPerS, lateMostBytesPerS * 0.99);
+            boolean yields = usedBytesPerS < Math.max(2 * floorBytesPerS(), lateMostBytesPerS / 3);
+            yieldedNs = yields ? yieldedNs + elapsedNs : 0;
             double grown = inLullNs > 0
                     ? Math.min(
                             StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS,
                             MOST_BYTES_PER_S)
-                    : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
-            double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown);
+                    : Math.min(bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
+            double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
             delayed = false;
+            ofPeak = 0;
+        }
+
+        /** Many readers overshoot together, which a busy broker's publishers would feel. They hurry only well below the usual peak. */
+        private double growth() {
+            if (work != Work.CATCHING_UP || appendedBytesPerS <= LEAST_BYTES_PER_S) {
+                return 1.0625;
+            }
+            return 1.04 + (ofPeak > 0 ? Math.max(0, 0.8 - ofPeak) / 3 : 0);
+        }
+
+        private double cut() {
+            return work == Work.CATCHING_UP ? Math.max(0.5, 1 / ofPeak / Math.sqrt(ofPeak)) : 0.5;
         }
     }
 
@@ -306,8 +326,9 @@ public final class BackgroundBudget {
         private static final long MEMORY_NS = 800_000_000;
         private static final long JITTER_NS = 250_000;
 
-        private final RecurringDelay noise = new RecurringDelay();
+        private final UsualPeak peak = new UsualPeak();
         private long usualNs;
+        private long lastMeanNs;
         private long deviationNs;
         private long sinceNs;
         private long sumNs;
@@ -337,17 +358,20 @@ public final class BackgroundBudget {
                 long meanNs = sumNs / samples;
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
+                // One stall can fall into two intervals.
+                long pairNs = (meanNs + lastMeanNs) / 2;
+                lastMeanNs = meanNs;
                 // Noise excuses no more than half, which is what such work may add to an acknowledgement.
                 long toleratedNs = Math.max(usualNs / 8, Math.min(usualNs / 2, 2 * deviationNs));
                 boolean blameless = onInterval(
                         errorNs > toleratedNs + JITTER_NS,
-                        noise.explains(errorNs, nowNs),
+                        (pairNs + 1.0) / (peak.ns() + 1),
                         bytes,
                         published,
                         nowNs - sinceNs,
                         nowNs);
-                if (areReadersHeldDown()) {
-                    noise.add(errorNs, nowNs - sinceNs, nowNs);
+                if (blameless || haveReadersYielded()) {
+                    peak.add(pairNs, nowNs - sinceNs);
                 }
                 // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
                 // it.

@@ -192,7 +192,7 @@ final class EntrySender {
 
     /** The frame that is being filled. Only the first entry of all can begin below what has been sent. */
     private ByteBuf holesUpTo(long end) {
-        ByteBuf frame = selected != null ? selected : frame().writeLong(Math.min(end, sentPosition));
+        ByteBuf frame = selected != null ? selected : frame().writeLong(Math.min(end, sentPosition) | mark(end));
         selected = frame;
         while (sentPosition < end) {
             int skipped = (int) Math.min(Integer.MAX_VALUE, end - sentPosition);
@@ -227,7 +227,7 @@ final class EntrySender {
         for (SliceEntries batch = epochs.entries(slice); frame.readableBytes() < frameBytes && batch.next(); ) {
             if (batch.endPosition() > position) {
                 if (frame.readableBytes() == Connection.HEADER_BYTES) {
-                    frame.writeLong(batch.firstPosition());
+                    frame.writeLong(batch.firstPosition() | mark(batch.firstPosition()));
                 }
                 Entries.write(frame, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
                 creditBytes -= Entries.BYTES;
@@ -235,6 +235,10 @@ final class EntrySender {
             }
         }
         sentPosition = position;
+    }
+
+    private long mark(long first) {
+        return session.connection().peerRelease() >= 6 && epochs.isRecent(first) ? Entries.RECENT : 0;
     }
 
     private ByteBuf frame() {

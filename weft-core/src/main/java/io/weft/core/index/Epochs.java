@@ -1,4 +1,6 @@
 package io.weft.core.index;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.weft.protocol.index.Entries;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -81,6 +83,16 @@ final class Epochs {
     long endPosition() {
         List<Epoch> recent = window.epochs();
         return recent.isEmpty() ? 0 : recent.get(recent.size() - 1).endPosition();
+    }
+
+    /** Whether a position was ordered at most {@link Entries#RECENT_NS} before the last epoch, by the root's clock. */
+    boolean isRecent(long position) {
+        List<Epoch> recent = window.epochs();
+        if (recent.isEmpty()) {
+            return false;
+        }
+        long sinceMs = recent.get(recent.size() - 1).wallMs() - NANOSECONDS.toMillis(Entries.RECENT_NS);
+        return position >= recent.get(Key.TIME.searchEpochs(recent, sinceMs)).firstPosition();
     }
 
     /** Whether a time is later than every epoch that has reached this node. */

@@ -1,4 +1,5 @@
 package io.weft.core.replica;
+import io.weft.protocol.index.Entries;
 
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
@@ -12,10 +13,7 @@ import org.jspecify.annotations.Nullable;
  * turns at that. Short ones are always served at the budget's least rate too. Other fetches pass them, and so do those of a repair.
  */
 final class CatchUpQueue {
-    /** A reader is behind once it reads a segment that was last written this long ago, which no failover takes. */
-    private static final long BEHIND_NS = 1_500_000_000L;
-
-    /** It has caught up once it reads only this near to the end of one that is being written. */
+    /** A reader that does not say that it is at the tail is behind once it reads an old segment. It has caught up once it reads only this near to the end of one that is being written. */
     private static final long TAIL_NS = 250_000_000;
 
     private static final int TAIL_BYTES = 1 << 20;
@@ -24,6 +22,9 @@ final class CatchUpQueue {
 
     /** A turn pays for one fetch, or for several up to this size. */
     private static final int TURN_BYTES = 128 << 10;
+
+    /** A fetch is charged for what it sends. But scanning is not free, so it pays for at least one of so many bytes. */
+    private static final int SCANNED_FOR_ONE = 16;
 
     private final BackgroundBudget budget;
     private final Loop loop;
@@ -38,7 +39,7 @@ final class CatchUpQueue {
     private long owedNs;
     private long heldNs;
 
-    private record Held(Runnable fetch, int bytes) {}
+    private record Held(Runnable fetch, int bytes, int chargedBytes) {}
 
     CatchUpQueue(BackgroundBudget budget, Loop loop, Runnable onDue) {
         this.budget = budget;
@@ -58,19 +59,29 @@ final class CatchUpQueue {
         long ageNs = loop.nowNs() - copy.writtenNs();
         boolean atTail = ageNs < TAIL_NS && copy.readableBytes() - end < TAIL_BYTES;
         // The end of one segment can be older than the middle of another.
-        behind &= !atTail || loop.nowNs() - heldNs < BEHIND_NS;
+        behind &= !atTail || loop.nowNs() - heldNs < Entries.RECENT_NS;
         wasAtTail |= atTail && !behind;
         // A reader that is behind opens further sessions as it goes.
-        boolean isOld = ageNs > BEHIND_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
+        boolean isOld = ageNs > Entries.RECENT_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
         boolean holds = isOld || (!atTail && (behind || !held.isEmpty()));
         behind |= holds;
         heldNs = holds ? loop.nowNs() : heldNs;
         return holds;
     }
 
-    void add(Runnable fetch, int bytes) {
-        held.add(new Held(fetch, bytes));
-        heldBytes += bytes;
+    /** Holds a fetch that reads so many bytes, and will likely send so many. */
+    void add(Runnable fetch, int bytes, int likelyBytes) {
+        held.add(new Held(fetch, bytes, charge(bytes, likelyBytes)));
+        heldBytes += held.getLast().chargedBytes;
+    }
+
+    /** Corrects the charge for such a fetch, at the cost or for the good of the session's next ones. */
+    void onSent(int bytes, int likelyBytes, int sentBytes) {
+        creditBytes += charge(bytes, likelyBytes) - charge(bytes, sentBytes);
+    }
+
+    private static int charge(int bytes, int sentBytes) {
+        return Math.max(sentBytes, bytes / SCANNED_FOR_ONE);
     }
 
     /** The next fetch if it may start. If it has to wait, {@code onDue} runs later. */
@@ -80,9 +91,9 @@ final class CatchUpQueue {
             return null;
         }
         long nowNs = loop.nowNs();
-        int bytes = held.getFirst().bytes;
+        int bytes = held.getFirst().chargedBytes;
         long turnNs = awaitCredit(bytes, nowNs);
-        long waitNs = bytes > SHORT_BYTES ? turnNs : Math.min(turnNs, owedNs - nowNs);
+        long waitNs = held.getFirst().bytes > SHORT_BYTES ? turnNs : Math.min(turnNs, owedNs - nowNs);
         if (waitNs > 0) {
             waiting = true;
             loop.schedule(waitNs, onDue);

@@ -8,7 +8,6 @@ import io.weft.core.host.Host;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -230,7 +229,7 @@ public final class FetchLane {
                 return;
             }
             if (mayWait && !fetch.isUnpaced() && catchingUp.isBehind(copy, fetch.end)) {
-                catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
+                catchingUp.add(() -> serve(fetch, filter, false), fetch.length, fetch.likelyBytes(filter));
                 return;
             }
             if (fetch.end > copy.readableBytes() || !(copy.hasBatches() || mayHaveAnyKind)) {
@@ -325,7 +324,7 @@ public final class FetchLane {
                 this.fetch = answer.fetch;
                 this.filter = answer.filter;
                 this.copy = store.read(fetch.segment);
-                this.frame = frame(fetch, filter == null ? fetch.length : likelyBytes(filter));
+                this.frame = frame(fetch, fetch.likelyBytes(filter));
             }
 
             @Override
@@ -349,10 +348,6 @@ public final class FetchLane {
                 } finally {
                     records.release();
                 }
-            }
-
-            private int likelyBytes(Filter wanted) {
-                return (int) ((long) fetch.length * wanted.slots().size() / Slots.COUNT) + fetch.length / 64;
             }
 
             private boolean readInto(ByteBuf out, int part) throws IOException {
@@ -392,7 +387,11 @@ public final class FetchLane {
             @Override
             public void onDone(@Nullable IOException failure) {
                 if (failure == null && intact) {
-                    servedBytes.increment(frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES);
+                    int sentBytes = frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES;
+                    servedBytes.increment(sentBytes);
+                    if (answer.wasHeld) {
+                        catchingUp.onSent(fetch.length, fetch.likelyBytes(filter), sentBytes);
+                    }
                     quotas.spend(user, frame.readableBytes());
                     connection.send(frame);
                 } else if (failure != null && failure.getCause() instanceof LinkageError) {

@@ -1,4 +1,7 @@
 package io.weft.core.replica;
+import org.jspecify.annotations.Nullable;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.feed.Filter;
 
 import static io.weft.protocol.wire.MalformedException.require;
 
@@ -60,7 +63,12 @@ final class FetchRequest {
         return number >= 0 && number < FetchMessages.FILTERS;
     }
 
-    /** Whether it is paced elsewhere, as a repair is, or others wait for it. */
+    /** About how long the answer is, if keys are even. */
+    int likelyBytes(@Nullable Filter wanted) {
+        return wanted == null ? length : (int) ((long) length * wanted.slots().size() / Slots.COUNT) + length / 64;
+    }
+
+    /** Whether its reader is at the tail, it is paced elsewhere, as a repair is, or others wait for it. */
     boolean isUnpaced() {
         return id < 0;
     }

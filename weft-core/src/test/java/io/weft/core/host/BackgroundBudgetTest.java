@@ -57,14 +57,18 @@ class BackgroundBudgetTest {
 
     @Test
     void aSingleStallIsNoNoiseAndNoiseIsForgotten() {
-        RecurringDelay noise = new RecurringDelay();
-        noise.add(MS, 500 * MS, 500 * MS);
-        noise.add(100 * MS, 500 * MS, 1_000 * MS);
-        assertThat(noise.explains(50 * MS, 1_000 * MS)).isFalse();
+        UsualPeak noise = new UsualPeak();
+        noise.add(MS, 500 * MS);
+        noise.add(100 * MS, 500 * MS);
+        assertThat(noise.ns()).isEqualTo(MS);
 
-        noise.add(100 * MS, 500 * MS, 1_500 * MS);
-        assertThat(noise.explains(50 * MS, 1_500 * MS)).isTrue();
-        assertThat(noise.explains(50 * MS, 6_500 * MS)).isFalse();
+        noise.add(100 * MS, 500 * MS);
+        assertThat(noise.ns()).isEqualTo(100 * MS);
+
+        for (int i = 0; i < 10; i++) {
+            noise.add(MS, 500 * MS);
+        }
+        assertThat(noise.ns()).isEqualTo(MS);
     }
 
     @Test

@@ -15,6 +15,15 @@ public final class Entries {
     /** In place of a segment: a reader passes over these positions. A recovery gave them up, or its filter rules them out. */
     public static final long HOLE = 0;
 
+    /**
+     * Set in a frame's first position, from release 6 on, if that was ordered within {@link #RECENT_NS} of the last position that
+     * the server knows.
+     */
+    public static final long RECENT = Long.MIN_VALUE;
+
+    /** No failover takes this long. A reader that is further behind is catching up. */
+    public static final long RECENT_NS = 1_500_000_000L;
+
     private Entries() {}
 
     /** Makes the entry at an index a hole. It keeps a length, so that holes too fill the window of a reader. */

@@ -90,27 +90,28 @@ public final class Fetcher {
 
     /** Fetches a run of whole records. {@code onBytes} borrows them, headers included: retain the buffer to keep it. */
     public Fetch fetch(long segment, int offset, int length, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, length, 0, null, NO_RANGES, onBytes, onFailure));
+        return gather(segment, new int[] {offset, length}, onBytes, onFailure);
     }
 
     /**
-     * Fetches the {@link Selections} for one or more records of some runs, from the first.
+     * Fetches the {@link Selections} for one or more records of some runs, from the first. With no filter it is {@link #gather}.
      *
      * @param ranges pairs of an offset and a length, by rising offset
+     * @param atTail whether the reader keeps up with the log, so that replicas must not pace it
      */
     public Fetch select(
             long segment,
             int[] ranges,
             @Nullable Filter filter,
+            boolean atTail,
             Consumer<ByteBuf> onBytes,
             Consumer<Failure> onFailure) {
-        int[] further = Arrays.copyOfRange(ranges, 2, ranges.length);
-        return start(new Fetch(segment, ranges[0], ranges[1], 0, filter, further, onBytes, onFailure));
+        return start(new Fetch(segment, ranges, 0, filter, atTail, onBytes, onFailure));
     }
 
-    /** Fetches several runs of whole records, given as for {@link #select}, in one buffer. It needs format 4. */
+    /** Fetches several runs of whole records, given as for {@link #select}, in one buffer. */
     public Fetch gather(long segment, int[] ranges, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return select(segment, ranges, null, onBytes, onFailure);
+        return select(segment, ranges, null, false, onBytes, onFailure);
     }
 
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
@@ -120,8 +121,8 @@ public final class Fetcher {
     /** Fetches one record or more from a record's offset: about {@code length} bytes, and none beyond {@code end}. */
     public Fetch fetchSome(
             long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(
-                new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
+        int[] range = {offset, Math.min(length, end - offset)};
+        return start(new Fetch(segment, range, end, null, false, onBytes, onFailure));
     }
 
     /** Has replicas serve its fetches outside their background budget: for work that is paced elsewhere, or cannot wait. */
@@ -205,6 +206,7 @@ public final class Fetcher {
         private final int end;
 
         private final @Nullable Filter filter;
+        private final boolean atTail;
         private final int[] further;
         private final Consumer<ByteBuf> onBytes;
         private final Consumer<Failure> onFailure;
@@ -214,18 +216,18 @@ public final class Fetcher {
 
         private Fetch(
                 long segment,
-                int offset,
-                int length,
+                int[] ranges,
                 int end,
                 @Nullable Filter filter,
-                int[] further,
+                boolean atTail,
                 Consumer<ByteBuf> onBytes,
                 Consumer<Failure> onFailure) {
             this.filter = filter;
-            this.further = further;
+            this.atTail = atTail;
             this.segment = segment;
-            this.offset = offset;
-            this.length = length;
+            this.offset = ranges[0];
+            this.length = ranges[1];
+            this.further = Arrays.copyOfRange(ranges, 2, ranges.length);
             this.end = end;
             this.onBytes = onBytes;
             this.onFailure = onFailure;
@@ -368,7 +370,7 @@ public final class Fetcher {
             if (attempts.isEmpty()) {
                 health.restart(nowNs);
             }
-            int id = unpaced ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
+            int id = unpaced || fetch.atTail ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
             int bytes = length + FetchMessages.lengthOf(fetch.further);
             allOutstandingBytes += bytes;
             Attempt attempt = new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE);

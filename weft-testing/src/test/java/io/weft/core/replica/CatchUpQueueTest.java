@@ -52,7 +52,7 @@ class CatchUpQueueTest {
             budget.spend(BackgroundBudget.Work.CATCHING_UP, 256 << 10, loop.nowNs());
             for (int i = 0; i < 50; i++) {
                 CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
-                queue.add(() -> {}, 1 << 20);
+                queue.add(() -> {}, 1 << 20, 1 << 20);
                 assertThat(queue.poll()).isNull();
                 queue.close();
             }
@@ -84,9 +84,9 @@ class CatchUpQueueTest {
     private void delayAppends() {
         BackgroundBudget.Signal appends = budget.signal();
         int[] ticks = {0};
-        // One interval in three is late, which holds the budget near its floor.
+        // The delay keeps rising, which holds the budget near its floor.
         loop.execute(() ->
-                loop.every(MS, () -> appends.onDelay(++ticks[0] / 50 % 3 == 2 ? 100 * MS : MS, 0, loop.nowNs())));
+                loop.every(MS, () -> appends.onDelay((long) (MS * Math.pow(4, ++ticks[0] / 1e3)), 0, loop.nowNs())));
         world.run(ofSeconds(1));
     }
 
@@ -97,7 +97,7 @@ class CatchUpQueueTest {
             CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
             loop.every(MS, () -> {
                 if (queue.size() == 0) {
-                    queue.add(() -> served[0]++, bytes);
+                    queue.add(() -> served[0]++, bytes, bytes);
                 }
                 Runnable fetch = queue.poll();
                 if (fetch != null) {

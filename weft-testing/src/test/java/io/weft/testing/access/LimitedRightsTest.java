@@ -104,7 +104,7 @@ class LimitedRightsTest {
                             1,
                             new int[] {0, 100},
                             MINE,
-                            bytes -> told.add(FrameType.BYTES),
+                            false, bytes -> told.add(FrameType.BYTES),
                             why -> refusals.add(why.code()));
         });
 

@@ -20,21 +20,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is paced as being behind, and how quickly such readers gain on the log. Times are simulated. */
 class LateReadersTest {
-    private static final String OPEN = "journal/bugs/late-readers-are-paced-into-a-trap.md";
     private static final long MS = 1_000_000;
 
     @Test
-    @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
     void aReaderAtTheTailIsNotHeldWhenALongGapCloses() {
         assertNotHeldWhenAGapCloses(false);
     }
 
     @Test
-    @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
     void norIsOneWithAFilter() {
         assertNotHeldWhenAGapCloses(true);
     }
@@ -86,7 +82,6 @@ class LateReadersTest {
     }
 
     @Test
-    @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
     void eachOfManyLateReadersGainsThreeSecondsASecondThoughTheDisksAreNoisy() {
         Scene scene = loaded();
         stallNowAndThen(scene.cluster);
@@ -102,7 +97,6 @@ class LateReadersTest {
 
     /** The least budget is enough for one reader of everything to gain. */
     @Test
-    @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
     void membersThatShareTheKeysAreChargedOnlyForTheirShares() {
         Scene scene = loaded();
         scene.run(10_000);
