@@ -2,28 +2,31 @@ package io.weft.core.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.BatchSplitter;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.record.Records;
 import java.io.IOException;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the messages that a reader wants and may read out of a batch, for one thread. It looks at the batch's tables, and
- * at no other message.
+ * Picks the messages that a reader wants and may read out of a batch, for one thread. Wrap a batch once, and then choose and
+ * write for each filter in turn: they share one {@link BatchSplitter}. Choosing looks only at the batch's tables.
  */
 public final class MessageSelector {
     private final BatchReader batch = new BatchReader();
-    private final BatchReader selection = new BatchReader();
+    private final BatchSplitter splitter = new BatchSplitter(batch);
     private final Records checksums = new Records();
-    private final IntPredicate wanted = this::isWanted;
-    /** By topic, or null for one that is not wanted. */
+
+    /** By topic, or null for one that is not wanted. An entry holds for the choice that {@link #judgedIn} has. */
     private @Nullable Partitions[] wantedTopics = new Partitions[0];
 
-    private Slots wantedSlots = Slots.ALL;
+    private long[] judgedIn = {};
+    private long choices;
+    private int[] chosen = {};
+    private int count;
 
     /** The batch at hand, which the caller wraps. */
     public BatchReader batch() {
@@ -38,25 +41,28 @@ public final class MessageSelector {
     public int choose(Filter filter, Principal reader) {
         if (wantedTopics.length < batch.topicCount()) {
             wantedTopics = new Partitions[batch.topicCount()];
+            judgedIn = new long[batch.topicCount()];
         }
-        wantedSlots = filter.slots();
-        boolean any = false;
-        for (int topic = 0; topic < batch.topicCount(); topic++) {
-            String name = batch.topicName(topic);
-            wantedTopics[topic] =
-                    filter.wants(name) && reader.may(Principal.Right.READ, name) ? filter.partitionsOf(name) : null;
-            any |= wantedTopics[topic] != null;
+        choices++;
+        count = 0;
+        if (batch.topicCount() == 1 && wanted(0, filter, reader) == null) {
+            return 0;
         }
-        int chosen = 0;
-        for (int message = 0; any && message < batch.messages(); message++) {
-            chosen += isWanted(message) ? 1 : 0;
+        int inSlots = chooseSlots(filter.slots());
+        char[] topics = splitter.topicNumbers();
+        for (int i = 0; i < inSlots; i++) {
+            int message = chosen[i];
+            Partitions partitions = wanted(topics[message], filter, reader);
+            if (partitions != null && (partitions.count() == 1 || partitions.has(batch.partitioning(message)))) {
+                chosen[count++] = message;
+            }
         }
-        return chosen;
+        return count;
     }
 
     /** The most that {@link #writeChosen} appends. */
     public int chosenBytes() {
-        return batch.selectionBytes(wanted);
+        return splitter.mostBytes(chosen, count);
     }
 
     /**
@@ -65,30 +71,39 @@ public final class MessageSelector {
      * wrong one. Unfiltered readers see that message, so filtered ones must too, and must not be stuck on it.
      */
     public boolean writeChosen(ByteBuf out) throws IOException {
-        int index = out.writerIndex();
         try {
-            batch.copySelected(wanted, out);
+            return splitter.write(chosen, count, out);
         } catch (LinkageError e) {
             throw new IOException(
                     "a node cannot load " + batch.compression() + " from its temporary folder, so it cannot filter"
                             + " such batches. Name another folder with WEFT_JAVA_OPTS=-Djava.io.tmpdir=DIR",
                     e);
         }
-        selection.wrap(out, index, out.writerIndex() - index);
-        boolean corrected = false;
-        for (int message = 0; message < selection.messages(); message++) {
-            if (!selection.isIntact(message)) {
-                corrected = true;
-                selection.reseal(message);
-            }
-        }
-        return corrected;
     }
 
-    private boolean isWanted(int message) {
-        Partitions partitions = wantedTopics[batch.topicNumber(message)];
-        return partitions != null
-                && wantedSlots.has(Slots.ofRouting(batch.routing(message)))
-                && (partitions.count() == 1 || partitions.has(batch.partitioning(message)));
+    /** It has no branch to mispredict, since it runs for each message and filter. */
+    private int chooseSlots(Slots slots) {
+        int[] routings = splitter.routings();
+        if (chosen.length < routings.length) {
+            chosen = new int[routings.length];
+        }
+        long[] words = slots.words();
+        int found = 0;
+        for (int message = 0, messages = batch.messages(); message < messages; message++) {
+            int slot = Slots.ofRouting(routings[message]);
+            chosen[found] = message;
+            found += (int) (words[slot / Long.SIZE] >>> slot) & 1;
+        }
+        return found;
+    }
+
+    private @Nullable Partitions wanted(int topic, Filter filter, Principal reader) {
+        if (judgedIn[topic] != choices) {
+            judgedIn[topic] = choices;
+            String name = batch.topicName(topic);
+            wantedTopics[topic] =
+                    filter.wants(name) && reader.may(Principal.Right.READ, name) ? filter.partitionsOf(name) : null;
+        }
+        return wantedTopics[topic];
     }
 }

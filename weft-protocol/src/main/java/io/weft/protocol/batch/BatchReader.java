@@ -8,9 +8,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchReader {
     private static final Compression[] COMPRESSIONS = Compression.values();
     private static final int NAME_BITS = 10;
-    /** Less fits in one packet anyway. */
-    private static final int LEAST_COMPRESSED_SELECTION_BYTES = 1 << 10;
 
     private final Records checksums = new Records();
     private final Body body = new Body();
@@ -40,6 +37,8 @@ public final class BatchReader {
     private int rowsIndex;
     private int rowBytes;
     private int preambleBytes;
+    private int topicBytes;
+    private long wraps;
     private @Nullable ByteBuf expanded;
 
     /** Looks at {@code length} bytes from an index, or throws {@link MalformedException}. */
@@ -57,6 +56,7 @@ public final class BatchReader {
         require(length >= Batches.HEADER_BYTES && length <= buffer.writerIndex() - at, "truncated batch");
         int first = buffer.getInt(at);
         require(first >>> 24 == Batches.VERSION, "unknown batch version");
+        wraps++;
         bytes = buffer;
         index = at;
         expanded = null;
@@ -100,7 +100,7 @@ public final class BatchReader {
         return preambleBytes == 0 ? 0 : Preamble.codec(bytes, index + Batches.HEADER_BYTES);
     }
 
-    /** Whether this came from {@link #copySelected}. */
+    /** Whether this came from a {@link BatchSplitter}. */
     public boolean isSelection() {
         return (flags & Batches.SELECTION) != 0;
     }
@@ -214,11 +214,6 @@ public final class BatchReader {
         return message == messages;
     }
 
-    /** Overwrites a message's checksum with the one that it should have had. */
-    public void reseal(int message) {
-        bytes.setInt(row(message) + 10, checksum(message));
-    }
-
     /** The checksum that a message should have. */
     public int checksum(int message) {
         int start = bodyStart(message);
@@ -226,79 +221,27 @@ public final class BatchReader {
         return Batches.checksum(crc, topic(message), routing(message), place(message));
     }
 
-    /**
-     * Appends a selection of the wanted messages, naming only their topics, and returns how many there
-     * are. With none it writes nothing. The sender's checksums are kept. It is compressed if the batch is, unless it is small.
-     */
-    public int copySelected(IntPredicate wanted, ByteBuf out) {
-        int[] chosen = null;
-        int count = 0;
-        for (int message = 0; message < messages; message++) {
-            if (wanted.test(message)) {
-                chosen = chosen == null ? new int[messages - message] : chosen;
-                chosen[count++] = message;
-            }
-        }
-        if (chosen != null) {
-            writeSelection(chosen, count, out);
-        }
-        return count;
+    /** Changes with each batch that it looks at. */
+    long wraps() {
+        return wraps;
     }
 
-    /** The most that {@link #copySelected} appends. It expands nothing. */
-    public int selectionBytes(IntPredicate wanted) {
-        int total = Batches.HEADER_BYTES;
-        for (int topic = 0; topic < topicCount; topic++) {
-            total += 1 + topicName(topic).length();
-        }
-        for (int message = 0; message < messages; message++) {
-            if (wanted.test(message)) {
-                total += bodyEnd(message) - bodyStart(message) + Batches.ROW_BYTES + Integer.BYTES;
-            }
-        }
-        return total;
+    int rowBytes() {
+        return rowBytes;
     }
 
-    private void writeSelection(int[] chosen, int count, ByteBuf out) {
-        int start = out.writerIndex();
-        out.writeZero(Batches.HEADER_BYTES);
-        for (int i = 0; i < count; i++) {
-            int from = bodyStart(chosen[i]);
-            out.writeBytes(bodies(), bodiesIndex() + from, bodyEnd(chosen[i]) - from);
-        }
-        Compression stored = compressSelected(chosen, count, out, start + Batches.HEADER_BYTES);
-        int storedBytes = out.writerIndex() - start - Batches.HEADER_BYTES;
-        int[] newNumbers = new int[topicCount];
-        String[] used = new String[topicCount];
-        int usedCount = 0;
-        int end = 0;
-        for (int i = 0; i < count; i++) {
-            int message = chosen[i];
-            int topic = topicNumber(message);
-            if (newNumbers[topic] == 0) {
-                used[usedCount++] = topicName(topic);
-                newNumbers[topic] = usedCount;
-            }
-            end += bodyEnd(message) - bodyStart(message);
-            out.writeShort(newNumbers[topic] - 1).writeInt(routing(message)).writeInt(end);
-            out.writeInt(bytes.getInt(row(message) + 10)).writeInt(place(message));
-        }
-        for (int i = 0; i < usedCount; i++) {
-            ByteBufUtil.writeAscii(out.writeByte(used[i].length()), used[i]);
-        }
-        Batches.setHeader(out, start, Batches.SELECTION | stored.ordinal(), usedCount, count, storedBytes);
-        Batches.stamp(out, start, publisher(), firstSequence());
+    /** The size of the table of topics. */
+    int topicBytes() {
+        return topicBytes;
     }
 
-    private Compression compressSelected(int[] chosen, int count, ByteBuf out, int bodiesAt) {
-        if (compression() == Compression.NONE || out.writerIndex() - bodiesAt < LEAST_COMPRESSED_SELECTION_BYTES) {
-            return Compression.NONE;
-        }
-        BitSet pins = new BitSet();
-        for (int i = 0; i < count; i++) {
-            pins.set(i, isPinned(chosen[i]));
-        }
-        return compression().pack(out, bodiesAt, pins.isEmpty() ? null : new Preamble(0, pins, count));
+    ByteBuffer rowsView() {
+        return bytes.nioBuffer(rowsIndex, messages * rowBytes);
+    }
+
+    /** The first body is at index 0. It expands the batch if need be. */
+    ByteBuffer bodiesView() {
+        return bodies().nioBuffer(bodiesIndex(), bodyBytes()).slice();
     }
 
     private ByteBuf bodies() {
@@ -347,6 +290,7 @@ public final class BatchReader {
         if (topics.length < topicCount) {
             topics = new Name[topicCount];
         }
+        topicBytes = end - from;
         int at = from;
         for (int topic = 0; topic < topicCount; topic++) {
             int size = at < end ? 1 + bytes.getUnsignedByte(at) : 1;

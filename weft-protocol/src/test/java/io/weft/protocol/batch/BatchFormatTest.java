@@ -101,12 +101,16 @@ class BatchFormatTest {
                 .toArray();
         ByteBuf out = Unpooled.buffer();
 
-        int copied = read(build(sent, compression)).copySelected(i -> (mask >> i & 1) == 1, out);
+        BatchSplitter splitter = new BatchSplitter(read(build(sent, compression)));
+        splitter.write(new int[] {sent.size() - 1}, 1, Unpooled.buffer());
 
-        assertThat(copied).isEqualTo(wanted.length);
-        assertThat(out.isReadable()).isEqualTo(copied > 0);
-        for (int i = 0; i < copied; i++) {
+        boolean corrected = wanted.length > 0 && splitter.write(wanted, wanted.length, out);
+
+        assertThat(corrected).isFalse();
+        assertThat(out.readableBytes()).isLessThanOrEqualTo(splitter.mostBytes(wanted, wanted.length));
+        for (int i = 0; i < wanted.length; i++) {
             BatchReader selection = read(out);
+            assertThat(selection.messages()).isEqualTo(wanted.length);
             assertThat(selection.place(i)).isEqualTo(wanted[i]);
             assertThat((long) selection.topicCount())
                     .isEqualTo(IntStream.of(wanted)
@@ -145,7 +149,9 @@ class BatchFormatTest {
                     .isLessThanOrEqualTo(body.isReadable() ? reader.bodyBytes() : 0);
         }
         ByteBuf all = Unpooled.buffer();
-        reader.copySelected(i -> true, all);
+        boolean corrected = new BatchSplitter(reader).write(IntStream.range(0, reader.messages()).toArray(), reader.messages(), all);
+        assertThat(corrected).isEqualTo(!reader.areIntact());
+        assertThat(read(all).areIntact()).isTrue();
         assertThat(read(all).messages()).isEqualTo(reader.messages());
     }
 
@@ -173,7 +179,7 @@ class BatchFormatTest {
     @Example
     void aChangedBodyRoutingNumberOrPlaceFailsTheMessagesChecksum() {
         ByteBuf selection = Unpooled.buffer();
-        read(build(List.of(small()), Compression.NONE)).copySelected(i -> true, selection);
+        new BatchSplitter(read(build(List.of(small()), Compression.NONE))).write(new int[] {0}, 1, selection);
         int row = selection.readableBytes() - "orders".length() - 1 - 18;
 
         for (int index : new int[] {Batches.HEADER_BYTES + 20, row + 5, row + 17, selection.readableBytes() - 1}) {

@@ -1,4 +1,5 @@
 package io.weft.protocol.batch;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,8 @@ class PreambleTest {
     void pinsSurviveCompressionAndSelection(Compression compression, int every) {
         BatchReader batch = read(build(i -> i % every == 0).finish(compression));
         ByteBuf selected = Unpooled.buffer();
-        batch.copySelected(i -> i % 2 == 0, selected);
+        int[] even = IntStream.range(0, MESSAGES / 2).map(i -> 2 * i).toArray();
+        new BatchSplitter(batch).write(even, even.length, selected);
 
         assertThat(read(selected).messages()).isEqualTo(MESSAGES / 2);
         for (BatchReader each : List.of(batch, read(selected))) {

@@ -1,4 +1,6 @@
 package io.weft.testing.fuzz;
+import io.weft.protocol.batch.BatchSplitter;
+import java.util.stream.IntStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,8 +29,11 @@ final class BatchesTarget implements Target {
             return;
         }
         ByteBuf out = Unpooled.buffer();
-        batch.copySelected(message -> message % 2 == 0, out);
+        int[] even = IntStream.range(0, batch.messages()).filter(message -> message % 2 == 0).toArray();
+        boolean corrected = new BatchSplitter(batch).write(even, even.length, out);
+        assertThat(corrected).isEqualTo(!IntStream.of(even).allMatch(batch::isIntact));
         BatchReader selection = new BatchReader().wrap(out, 0, out.readableBytes());
+        assertThat(selection.areIntact()).isTrue();
         for (int message = 0; message < batch.messages(); message++) {
             Object[] whole = contents(batch, message);
             if (message % 2 == 0) {
@@ -62,7 +67,7 @@ final class BatchesTarget implements Target {
             batch.topic(message),
             batch.routing(message),
             batch.place(message),
-            batch.isIntact(message)
+            batch.checksum(message)
         };
     }
 }
