@@ -85,7 +85,7 @@ final class BrokerLane {
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
                 settings.get(BrokerSettings.PARKED_SLOTS));
-        this.laneWeight = new LaneWeight(loop.nowNs());
+        this.laneWeight = new LaneWeight(loop.nowNs(), pusher.load()::room);
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
             @Override
             public void onStored(long token, long segment, int offset, int length) {

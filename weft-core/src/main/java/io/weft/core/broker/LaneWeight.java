@@ -1,4 +1,5 @@
 package io.weft.core.broker;
+import java.util.function.LongToDoubleFunction;
 
 import io.weft.protocol.publish.BrokerOutcomes;
 
@@ -8,7 +9,8 @@ import io.weft.protocol.publish.BrokerOutcomes;
  *
  * <p>The weight starts near nothing, where the lane learns its delay with an even share of the load. It grows while most
  * batches are no later than that and the rate stays under a ceiling. Lateness lowers the ceiling, so a slow machine finds
- * its own. Delay that was there before, as from a disk that other nodes share, does not count.
+ * its own. Delay that was there before, as from a disk that other nodes share, does not count. The weight also falls while
+ * {@linkplain io.weft.core.replica.ReaderLoad readers take much} from the broker.
  */
 final class LaneWeight {
     /** At this rate a sync carries tens of KiB, and a larger one saves little more. */
@@ -24,6 +26,7 @@ final class LaneWeight {
     private static final double CEILING_GROWTH = 1.01;
     private static final double CEILING_CUT = 0.7;
 
+    private final LongToDoubleFunction roomForReaders;
     private double ceiling = MOST_BYTES_PER_NS;
     private double weight = FIRST_WEIGHT;
     /** The mean delay with an even share, or 0 while that is not known. */
@@ -36,7 +39,9 @@ final class LaneWeight {
     private int samples;
     private int lateSamples;
 
-    LaneWeight(long nowNs) {
+    /** {@code roomForReaders} gives, for a time, the factor by which readers let its part grow. */
+    LaneWeight(long nowNs, LongToDoubleFunction roomForReaders) {
+        this.roomForReaders = roomForReaders;
         this.startNs = nowNs;
     }
 
@@ -54,7 +59,7 @@ final class LaneWeight {
     int weight(long nowNs) {
         long elapsedNs = nowNs - startNs;
         if (elapsedNs >= (samples > 0 ? INTERVAL_NS : IDLE_NS) || bytes > 2 * MOST_BYTES_PER_NS * INTERVAL_NS) {
-            steer(Math.max(1, elapsedNs));
+            steer(Math.max(1, elapsedNs), roomForReaders.applyAsDouble(nowNs));
             startNs = nowNs;
             bytes = 0;
             delaysNs = 0;
@@ -64,19 +69,20 @@ final class LaneWeight {
         return (int) (weight * BrokerOutcomes.FULL_WEIGHT);
     }
 
-    private void steer(long elapsedNs) {
+    private void steer(long elapsedNs, double readersRoom) {
         double rate = (bytes + 1.0) / elapsedNs;
         double intervals = (double) elapsedNs / INTERVAL_NS;
         steerCeilingByDelay(rate, intervals);
-        if (rate > ceiling) {
+        double room = Math.min(ceiling / rate, readersRoom);
+        if (room < 1) {
             // The part of its rate that is an even share stays, so the weight must fall by more than the excess.
-            weight *= ceiling / rate * ceiling / rate;
+            weight *= room * room;
             weight = weight < FIRST_WEIGHT / 2 ? 0 : weight;
         } else if (elapsedNs >= IDLE_NS) {
             // Its code and caches go cold, so it takes a load only by degrees.
             weight = Math.max(FIRST_WEIGHT, weight / StrictMath.pow(WEIGHT_GROWTH, intervals));
         } else {
-            weight = Math.min(1, Math.max(FIRST_WEIGHT, weight * Math.min(WEIGHT_GROWTH, ceiling / rate)));
+            weight = Math.min(1, Math.max(FIRST_WEIGHT, weight * Math.min(WEIGHT_GROWTH, room)));
         }
     }
 

@@ -1,4 +1,5 @@
 package io.weft.core.relay;
+import io.weft.core.replica.ReaderLoad;
 
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.catalog.GivenUp;
@@ -100,7 +101,7 @@ public final class Feed {
     }
 
     private static void serve(Host host, Agent agent, int count) {
-        Counter sentBytes = host.metrics().counter("weft.relay.sent.bytes");
+        Counter sentBytes = host.metrics().counter(ReaderLoad.FED_BYTES);
         MemoryShare filters = host.memory().share(MemoryUse.FILTERS);
         Cluster own = agent.cluster(host.newLoop("head"));
         List<Cluster> senders = IntStream.range(0, count)

@@ -80,7 +80,7 @@ public final class FetchLane {
         this.disks = new DiskLoops(host, loop, name + "-disk", DISK_LOOPS);
         this.onSuspect = onSuspect;
         this.readBytes = host.metrics().counter("weft.store.read.bytes");
-        this.servedBytes = host.metrics().counter("weft.store.served.bytes");
+        this.servedBytes = host.metrics().counter(ReaderLoad.SERVED_BYTES);
     }
 
     public Routes routes() {

@@ -66,6 +66,7 @@ public final class Pusher {
     private final MemoryShare unsent;
     private final Accounts accounts;
     private final Counter servedBytes;
+    private final ReaderLoad load;
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
 
     /** How long a push can wait for others, and still come before its order. */
@@ -78,7 +79,12 @@ public final class Pusher {
         this.filters = host.memory().share(MemoryUse.FILTERS);
         this.unsent = host.memory().share(MemoryUse.UNSENT_FRAMES);
         this.accounts = host.accounts();
-        this.servedBytes = host.metrics().counter("weft.store.served.bytes");
+        this.servedBytes = host.metrics().counter(ReaderLoad.SERVED_BYTES);
+        this.load = new ReaderLoad(host.metrics());
+    }
+
+    public ReaderLoad load() {
+        return load;
     }
 
     /** Lets the sessions of one loop ask for pushes. */
@@ -92,6 +98,7 @@ public final class Pusher {
 
     /** Any loop may call it, with records that will not change. Storing them takes {@code storeNs} at least, and so does ordering them. */
     public void push(long segment, int offset, ByteBuf records, long storeNs) {
+        load.onPublished(records.readableBytes());
         slackNs = Math.max(LEAST_SLACK_NS, Math.min(2 * storeNs, 8 * LEAST_SLACK_NS));
         for (Lane lane : lanes) {
             lane.offer(segment, offset, records);

@@ -63,7 +63,7 @@ class LaneSteeringTest {
     })
     void theWeightTakesWhatTheLaneHasRoomFor(
             int clusterMbPerS, int fixedMs, int laneMbPerS, double least, double most) {
-        LaneWeight laneWeight = new LaneWeight(0);
+        LaneWeight laneWeight = new LaneWeight(0, nowNs -> Double.POSITIVE_INFINITY);
         for (int ms = 0; ms < 30_000; ms++) {
             double weight = (double) laneWeight.weight(ms * MS) / BrokerOutcomes.FULL_WEIGHT;
             double mbPerS = clusterMbPerS * (weight + (1 - weight) / 12);

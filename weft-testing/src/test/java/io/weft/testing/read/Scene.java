@@ -67,9 +67,13 @@ public final class Scene {
     }
 
     public Scene start(UnaryOperator<PublisherBuilder> settings) {
+        return start(4, settings);
+    }
+
+    public Scene start(int publisherCount, UnaryOperator<PublisherBuilder> settings) {
         cluster.start();
         Weft weft = cluster.client("publishers");
-        for (int i = 0; i < 4; i++) {
+        for (int i = 0; i < publisherCount; i++) {
             publishers.add(cluster.await(settings.apply(weft.publisher()).openAsync()));
         }
         return this;
