@@ -1,0 +1,23 @@
+# Why did one broker send nearly all that readers took?
+
+## The problem
+
+On eight separate brokers, six readers of everything had one broker send 475 MB/s and the median 7. Delivery took 775 ms at a tenth of the publishing limit.
+A light load gathers on few brokers, which saves syncs, and the broker that takes a batch also pushes it to every reader. A lane's weight counted only what it took in.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| Replicas share the pushing | It spreads over f+1 brokers at best, which is two or three of eight. It also adds a hop before the push. Not built |
+| Add all that readers take to a lane's rate | Its ceiling is 64 MB/s for each lane, so a few brokers still take most. And a single reader would halve what is gathered. Not built |
+| A broker's weight falls once it sends readers 16 MB/s more than it takes | Chosen. With one reader nothing changes |
+
+What a broker sends as a head counts too, unless that is over twelve times what it takes. Then its batches hardly matter to its link, and spreading them would only cost syncs.
+Neither number is tuned. Replays and repairs count like any reader, so publishers are not drawn to a broker that serves them.
+
+## Figures
+
+FIGURES
+
+Placement can only undo the gathering. With few publishers, each of which uses three brokers, the load is as uneven as a heavy one would be.
