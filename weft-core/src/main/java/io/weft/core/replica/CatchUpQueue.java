@@ -51,8 +51,13 @@ final class CatchUpQueue {
         };
     }
 
-    /** Notes a fetch up to an offset, and returns whether it has to be held. */
-    boolean isBehind(SegmentStore.CopyState copy, long end) {
+    /**
+     * Notes a fetch up to an offset, and returns whether it has to be held.
+     *
+     * @param marksTail whether the peer marks the fetches of readers at the tail. Its others then never pass those that are held, since
+     *     replays read far ahead, and many would take the newest bytes in one burst
+     */
+    boolean isBehind(SegmentStore.CopyState copy, long end, boolean marksTail) {
         if (!copy.hasBatches()) {
             return false;
         }
@@ -63,7 +68,7 @@ final class CatchUpQueue {
         wasAtTail |= atTail && !behind;
         // A reader that is behind opens further sessions as it goes.
         boolean isOld = ageNs > Entries.RECENT_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
-        boolean holds = isOld || (!atTail && (behind || !held.isEmpty()));
+        boolean holds = isOld || (!atTail && behind) || ((!atTail || marksTail) && !held.isEmpty());
         behind |= holds;
         heldNs = holds ? loop.nowNs() : heldNs;
         return holds;

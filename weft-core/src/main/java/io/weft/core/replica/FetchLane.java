@@ -228,7 +228,7 @@ public final class FetchLane {
                 sendNotHere(fetch);
                 return;
             }
-            if (mayWait && !fetch.isUnpaced() && catchingUp.isBehind(copy, fetch.end)) {
+            if (mayWait && !fetch.isUnpaced() && catchingUp.isBehind(copy, fetch.end, connection.peerRelease() >= 6)) {
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length, fetch.likelyBytes(filter));
                 return;
             }

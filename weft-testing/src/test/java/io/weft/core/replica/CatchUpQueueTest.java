@@ -66,14 +66,25 @@ class CatchUpQueueTest {
     @Test
     void theEndOfOneSegmentDoesNotEndThePacing() {
         CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
-        assertThat(queue.isBehind(writtenAgo(2000), 0)).isTrue();
-        assertThat(queue.isBehind(writtenAgo(0), 0)).isFalse();
-        assertThat(queue.isBehind(writtenAgo(1000), 0)).isTrue();
+        assertThat(queue.isBehind(writtenAgo(2000), 0, false)).isTrue();
+        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(1000), 0, false)).isTrue();
 
         world.run(ofSeconds(2));
 
-        assertThat(queue.isBehind(writtenAgo(0), 0)).isFalse();
-        assertThat(queue.isBehind(writtenAgo(1000), 0)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(1000), 0, false)).isFalse();
+    }
+
+    @Test
+    void theNewestBytesPassHeldFetchesOnlyForAPeerThatCannotMarkThem() {
+        CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
+        assertThat(queue.isBehind(writtenAgo(0), 0, true)).isFalse();
+
+        queue.add(() -> {}, 1 << 20, 1 << 20);
+
+        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(0), 0, true)).isTrue();
     }
 
     private SegmentStore.CopyState writtenAgo(long millis) {
