@@ -34,7 +34,7 @@ public final class BackgroundBudget {
     private static final long STEP_NS = 5_000_000;
 
     /** Readers may raise the delay to so many times its usual peak. */
-    private static final double PEAK_MARGIN = 1.25;
+    private static final double PEAK_MARGIN = 1.4;
 
     private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
     private double appendedBytesPerS;
@@ -300,19 +300,26 @@ public final class BackgroundBudget {
                     ? Math.min(
                             StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS,
                             MOST_BYTES_PER_S)
-                    : Math.min(bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
+                    : Math.min(bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0, Math.max(3 * usedBytesPerS, provenBytesPerS()));
             double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
             delayed = false;
             ofPeak = 0;
         }
 
+        /** Readers wait for their slowest broker. So none starts afresh when they have paused for another, or after a stray delay. */
+        private double provenBytesPerS() {
+            return work == Work.CATCHING_UP ? lateMostBytesPerS / 2 : 0;
+        }
+
         /** Many readers overshoot together, which a busy broker's publishers would feel. They hurry only well below the usual peak. */
         private double growth() {
-            if (work != Work.CATCHING_UP || appendedBytesPerS <= LEAST_BYTES_PER_S) {
+            if (bytesPerS < provenBytesPerS() && ofPeak < 1) {
+                return 1.25;
+            } else if (work != Work.CATCHING_UP || appendedBytesPerS <= LEAST_BYTES_PER_S) {
                 return 1.0625;
             }
-            return 1.04 + (ofPeak > 0 ? Math.max(0, 0.8 - ofPeak) / 3 : 0);
+            return 1.04 + (ofPeak > 0 ? Math.max(0, 1 - ofPeak) / 3 : 0);
         }
 
         private double cut() {
