@@ -40,6 +40,9 @@ final class InterestTable {
     /** With so many readers, the further link adds under a quarter. */
     private static final int CROWDED_SLOTS = Slots.COUNT * 9 / 2;
 
+    /** By default, brokers push to so many readers of the whole log. That spreads over all links what one head would send alone. */
+    private static final int PUSHED_READERS = 8;
+
     /** What a server sends to its subscribers with time to spare. */
     private static final long SERVER_BYTES_PER_S = 256 << 20;
 
@@ -159,6 +162,9 @@ final class InterestTable {
                 batches == 0 || get(bytesByFirstTopic, firstTopic(filter)) < leeway * SMALL_BATCH_BYTES * batches;
         if (plan.relayed() || (small && !filter.isAll())) {
             return wanted >= SHARED_SLOTS;
+        }
+        if (filter.isAll() && wanted <= (long) PUSHED_READERS * Slots.COUNT) {
+            return false;
         }
         // Heavy readers need a head on every broker, so each of those must have a crowd.
         boolean heavy = !small && interest.bytesPerS() >= leeway * HEAVY_BYTES_PER_S;

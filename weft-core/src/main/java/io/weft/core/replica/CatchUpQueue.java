@@ -54,7 +54,7 @@ final class CatchUpQueue {
     /**
      * Notes a fetch up to an offset, and returns whether it has to be held.
      *
-     * @param marksTail whether the peer marks the fetches of readers at the tail. Its others then never pass those that are held, since
+     * @param marksTail whether the peer marks the fetches of readers at the tail. Its others are then held while it is behind, however young their bytes, since
      *     replays read far ahead, and many would take the newest bytes in one burst
      */
     boolean isBehind(SegmentStore.CopyState copy, long end, boolean marksTail) {
@@ -68,10 +68,10 @@ final class CatchUpQueue {
         wasAtTail |= atTail && !behind;
         // A reader that is behind opens further sessions as it goes.
         boolean isOld = ageNs > Entries.RECENT_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
-        boolean holds = isOld || (!atTail && behind) || ((!atTail || marksTail) && !held.isEmpty());
+        boolean holds = isOld || (!atTail && (behind || !held.isEmpty()));
         behind |= holds;
         heldNs = holds ? loop.nowNs() : heldNs;
-        return holds;
+        return holds || (marksTail && (behind || !held.isEmpty()));
     }
 
     /** Holds a fetch that reads so many bytes, and will likely send so many. */

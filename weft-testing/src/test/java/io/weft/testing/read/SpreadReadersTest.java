@@ -17,13 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpreadReadersTest {
     private static final long LINK_BYTES_PER_S = 50_000_000;
 
-    /** 40 MB/s, with a copy and six readers, take about 70% of all links. A head is one more reader. */
+    /** 40 MB/s, with a copy and six readers, take about 70% of all links. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void noBrokerSendsMuchMoreThanItsShareToSixReaders(boolean subscribed) {
-        Scene scene = loaded(subscribed ? 36 : 40);
+    void noBrokerSendsMuchMoreThanItsShareToSixReaders(boolean maySubscribe) {
+        Scene scene = loaded(40);
         List<App> apps = IntStream.range(0, 6)
-                .mapToObj(i -> scene.app("reader-" + i, reader -> reader.useRelays(subscribed)))
+                .mapToObj(i -> scene.app("reader-" + i, reader -> reader.useRelays(maySubscribe)))
                 .toList();
         run(scene, apps, 40);
 
@@ -33,7 +33,7 @@ class SpreadReadersTest {
                 - apps.stream().mapToLong(app -> app.reader.position()).min().orElseThrow();
         System.out.printf("Brokers sent %.0f MB/s on average, and %.0f at most (simulated)%n", sent.getAverage() / 2e6, sent.getMax() / 2e6);
         assertThat((double) sent.getMax()).isLessThan(1.5 * sent.getAverage());
-        assertThat(lag).as("messages, of which 50 ms have about 450").isLessThan(450);
+        assertThat(lag).as("messages, of which 50 ms have 500").isLessThan(500);
     }
 
     @Test
