@@ -312,14 +312,12 @@ public final class BackgroundBudget {
             return work == Work.CATCHING_UP ? lateMostBytesPerS / 2 : 0;
         }
 
-        /** Many readers overshoot together, which a busy broker's publishers would feel. They hurry only well below the usual peak. */
         private double growth() {
             if (bytesPerS < provenBytesPerS() && ofPeak < 1) {
                 return 1.25;
-            } else if (work != Work.CATCHING_UP || appendedBytesPerS <= LEAST_BYTES_PER_S) {
-                return 1.0625;
             }
-            return 1.04 + (ofPeak > 0 ? Math.max(0, 1 - ofPeak) / 3 : 0);
+            // Many readers overshoot together, which a busy broker's publishers would feel.
+            return work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
         }
 
         private double cut() {
