@@ -65,7 +65,7 @@ final class CatchUpQueue {
         boolean atTail = ageNs < TAIL_NS && copy.readableBytes() - end < TAIL_BYTES;
         // The end of one segment can be older than the middle of another.
         behind &= !atTail || loop.nowNs() - heldNs < Entries.RECENT_NS;
-        wasAtTail |= atTail && !behind;
+        wasAtTail |= atTail && !behind && !marksTail;
         // A reader that is behind opens further sessions as it goes.
         boolean isOld = ageNs > Entries.RECENT_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
         boolean holds = isOld || (!atTail && (behind || !held.isEmpty()));
