@@ -36,6 +36,12 @@ public final class Assembler implements ChunkSource {
     /** Each byte that is released lets it read so many more ahead. */
     private static final int GROWTH = 7;
 
+    /**
+     * Unless its window took so many ticks longer than two round trips. More would then only queue, at replicas that were chosen
+     * long before, while others may have become free.
+     */
+    private static final int QUEUED = 5;
+
     /** Below this, a loop takes one more window sooner than another loop could be woken for it. */
     private static final int IDLE_BYTES = 256 << 10;
 
@@ -69,6 +75,7 @@ public final class Assembler implements ChunkSource {
     private long aheadBytes;
     private long probedPosition;
     private long ticks;
+    private long quickestTicks = Integer.MAX_VALUE;
     private int stalledTicks;
     private boolean allCut = true;
     private boolean closed;
@@ -206,7 +213,9 @@ public final class Assembler implements ChunkSource {
 
     private void takeReleased() {
         for (Pending window = released.poll(); window != null; window = released.poll()) {
-            aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * window.chargedBytes);
+            if (window.tookTicks <= 2 * quickestTicks + QUEUED) {
+                aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * window.chargedBytes);
+            }
             window.charge(0);
         }
     }
@@ -318,6 +327,7 @@ public final class Assembler implements ChunkSource {
         private final FetchWindow window;
         private final int worker;
         private final long cutAtTick = ticks;
+        private long tookTicks;
         private int loadBytes;
         private int chargedBytes;
         private @Nullable ReadChunk chunk;
@@ -388,6 +398,8 @@ public final class Assembler implements ChunkSource {
         private void finish(@Nullable ReadChunk fetched, @Nullable Failure cause) {
             setLoad(0);
             charge(window.fetchedBytes() + WINDOW_OVERHEAD_BYTES);
+            tookTicks = ticks - cutAtTick;
+            quickestTicks = Math.min(quickestTicks, tookTicks);
             chunk = fetched;
             failure = cause;
             if (closed) {
