@@ -135,6 +135,9 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does a delivered byte cost in 0.5?](cost-of-readers.md) | Several times what TCP takes, since work is done for each reader that could be done once |
 | [What does a frame cost a subscribed client?](cost-of-a-frame.md) | Mostly wake-ups, so the thread that polls runs the loop while it waits |
 | [Why do late readers lose ground?](late-readers.md) | Their budget yields to any delay, charges what is scanned, and judges the bytes' age |
+| [Why did late readers lose ground?](late-readers.md) | Their budget yielded to any delay, charged what was scanned, and judged the bytes' age |
+| [What does it cost to split a batch among heads?](splitting-batches.md) | A third to a thirteenth of what it did, since rows are read and messages checked once |
+| [Why did one broker send nearly all that readers took?](spreading-readers.md) | A light load gathered on it. What readers take now counts in its weight |
 | [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads sort it once into blocks, and whatever is sent names what it covers. Designed and modelled, not built |
 
 ## Kafka's clients

@@ -20,7 +20,7 @@ Neither number is tuned. Replays and repairs count like any reader, so publisher
 
 `SpreadReadersTest` simulates eight brokers with links of 50 MB/s, 40 MB/s of publishing and six readers of everything.
 
-TABLE
+With copies, the busiest sends 37 MB/s and the average is 31, so 1.2 times its share. Readers stay within 50 ms of the end.
 
 **Heads undid it at first.** Five readers of the whole log were sent to heads, and a head is given up to 256 MB/s. So all six met at one broker, whose link was a fifth of that, and lost over half a second a second.
 Without relays, up to eight such readers now read directly, since brokers push to so many. More than that still assume a head's link of 256 MB/s.

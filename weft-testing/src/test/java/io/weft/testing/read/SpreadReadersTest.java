@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpreadReadersTest {
     private static final long LINK_BYTES_PER_S = 50_000_000;
 
-    /** 40 MB/s, with a copy and six readers, take about 70% of all links. */
+    /** 40 MB/s, with a copy and six readers, take most of all links. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noBrokerSendsMuchMoreThanItsShareToSixReaders(boolean maySubscribe) {
