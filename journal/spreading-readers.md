@@ -22,6 +22,15 @@ Neither number is tuned. Replays and repairs count like any reader, so publisher
 
 With copies, the busiest sends 37 MB/s and the average is 31, so 1.2 times its share. Readers stay within 50 ms of the end.
 
+Eight processes on one busy machine ran `weft bench --rate 20000 --readers 6 --reader-clients 6`, once each.
+
+| | MB/s that each sent to readers | The busiest, in shares | Ack p50 and p99, ms |
+| --- | --- | --- | --- |
+| 0.5 | 1, 1, 0, 1, 9, 0, 0, 133 | 7.2 | 4.0, 22 |
+| Now | 13, 21, 20, 20, 28, 25, 22, 17 | 1.35 | 6.3, 31 |
+
+So where all share one machine and no link is full, spreading seems to cost what gathering had saved. Separate machines were not measured again.
+
 **Heads undid it at first.** Five readers of the whole log were sent to heads, and a head is given up to 256 MB/s. So all six met at one broker, whose link was a fifth of that, and lost over half a second a second.
 Without relays, up to eight such readers now read directly, since brokers push to so many. More than that still assume a head's link of 256 MB/s.
 

@@ -229,7 +229,8 @@ public final class Assembler implements ChunkSource {
             }
             FetchWindow window = unstarted != null
                     ? unstarted
-                    : entries.take(cutPosition, reachedPosition(), (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
+                    : entries.take(cutPosition, reachedPosition(), (int)
+                            Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
             cutPosition = window.endPosition();
             unstarted = window;
             if (!takeMemory(window)) {

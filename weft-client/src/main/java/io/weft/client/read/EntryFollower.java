@@ -260,7 +260,8 @@ final class EntryFollower {
             body.skipBytes(Entries.BYTES);
         }
         if (body.isReadable()) {
-            tail.onEntries(position, (first & Entries.RECENT) != 0, context.loop().nowNs());
+            tail.onEntries(
+                    position, (first & Entries.RECENT) != 0, context.loop().nowNs());
             enqueue(position, body);
             onNews.run();
         }

@@ -38,7 +38,9 @@ final class TailWatch {
         if (reached != null) {
             arrivals.addFirst(reached);
         }
-        keepsUp = reached != null && (keepsUp || askedAll) && nowNs - reached.atNs < Entries.RECENT_NS / (keepsUp ? 1 : NEARER);
+        keepsUp = reached != null
+                && (keepsUp || askedAll)
+                && nowNs - reached.atNs < Entries.RECENT_NS / (keepsUp ? 1 : NEARER);
         return keepsUp;
     }
 }

@@ -1,7 +1,7 @@
 package io.weft.core.broker;
-import java.util.function.LongToDoubleFunction;
 
 import io.weft.protocol.publish.BrokerOutcomes;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * The weight that a lane offers publishers: what part of their batches it wants when it is one of the preferred brokers.

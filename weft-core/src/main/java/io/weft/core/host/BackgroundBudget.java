@@ -300,8 +300,11 @@ public final class BackgroundBudget {
                     ? Math.min(
                             StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS,
                             MOST_BYTES_PER_S)
-                    : Math.min(bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0, Math.max(3 * usedBytesPerS, provenBytesPerS()));
-            double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
+                    : Math.min(
+                            bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0,
+                            Math.max(3 * usedBytesPerS, provenBytesPerS()));
+            double next =
+                    Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
             delayed = false;
             ofPeak = 0;

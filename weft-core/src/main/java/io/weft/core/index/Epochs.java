@@ -1,6 +1,6 @@
 package io.weft.core.index;
+
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.weft.protocol.index.Entries;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -11,6 +11,7 @@ import io.weft.core.epoch.SliceEntries;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
 import io.weft.core.view.Shortage;
+import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.time.Times;

@@ -1,5 +1,4 @@
 package io.weft.core.relay;
-import io.weft.core.replica.ReaderLoad;
 
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.catalog.GivenUp;
@@ -9,6 +8,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.replica.ReaderLoad;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;

@@ -1,9 +1,9 @@
 package io.weft.core.replica;
-import io.weft.protocol.index.Entries;
 
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.store.SegmentStore;
+import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

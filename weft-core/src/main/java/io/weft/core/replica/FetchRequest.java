@@ -1,13 +1,13 @@
 package io.weft.core.replica;
-import org.jspecify.annotations.Nullable;
-import io.weft.protocol.feed.Slots;
-import io.weft.protocol.feed.Filter;
 
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code FETCH} frame: one or more ranges, raw or under a filter. */
 final class FetchRequest {

@@ -132,7 +132,8 @@ public final class BatchSplitter {
     private byte check(int message) {
         if (checks[message] == UNCHECKED) {
             int crc = crcs.crc(bodies(), starts[message], starts[message + 1] - starts[message]);
-            int right = Batches.checksum(crc, batch.topicName(topics[message]), routings[message], batch.place(message));
+            int right =
+                    Batches.checksum(crc, batch.topicName(topics[message]), routings[message], batch.place(message));
             checks[message] = right == checksums[message] ? RIGHT : CORRECTED;
             checksums[message] = right;
         }
@@ -179,7 +180,9 @@ public final class BatchSplitter {
                 newNumbers[topic] = topicCount;
             }
             end += starts[message + 1] - starts[message];
-            rows.putChar((char) (newNumbers[topic] - 1)).putInt(routings[message]).putInt(end);
+            rows.putChar((char) (newNumbers[topic] - 1))
+                    .putInt(routings[message])
+                    .putInt(end);
             rows.putInt(checksums[message]).putInt(batch.place(message));
         }
         out.writerIndex(out.writerIndex() + count * ROW_BYTES);

@@ -149,7 +149,8 @@ class BatchFormatTest {
                     .isLessThanOrEqualTo(body.isReadable() ? reader.bodyBytes() : 0);
         }
         ByteBuf all = Unpooled.buffer();
-        boolean corrected = new BatchSplitter(reader).write(IntStream.range(0, reader.messages()).toArray(), reader.messages(), all);
+        boolean corrected = new BatchSplitter(reader)
+                .write(IntStream.range(0, reader.messages()).toArray(), reader.messages(), all);
         assertThat(corrected).isEqualTo(!reader.areIntact());
         assertThat(read(all).areIntact()).isTrue();
         assertThat(read(all).messages()).isEqualTo(reader.messages());

@@ -104,7 +104,8 @@ class LimitedRightsTest {
                             1,
                             new int[] {0, 100},
                             MINE,
-                            false, bytes -> told.add(FrameType.BYTES),
+                            false,
+                            bytes -> told.add(FrameType.BYTES),
                             why -> refusals.add(why.code()));
         });
 

@@ -1,6 +1,4 @@
 package io.weft.testing.fuzz;
-import io.weft.protocol.batch.BatchSplitter;
-import java.util.stream.IntStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +9,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.BatchSplitter;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Whatever a broker accepts as a batch, every reader must get through, and see the same in a selection of it. */
@@ -29,7 +29,9 @@ final class BatchesTarget implements Target {
             return;
         }
         ByteBuf out = Unpooled.buffer();
-        int[] even = IntStream.range(0, batch.messages()).filter(message -> message % 2 == 0).toArray();
+        int[] even = IntStream.range(0, batch.messages())
+                .filter(message -> message % 2 == 0)
+                .toArray();
         boolean corrected = new BatchSplitter(batch).write(even, even.length, out);
         assertThat(corrected).isEqualTo(!IntStream.of(even).allMatch(batch::isIntact));
         BatchReader selection = new BatchReader().wrap(out, 0, out.readableBytes());

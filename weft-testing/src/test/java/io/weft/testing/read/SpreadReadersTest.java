@@ -1,11 +1,11 @@
 package io.weft.testing.read;
-import io.weft.protocol.net.Service;
-import java.util.Arrays;
 
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -31,7 +31,9 @@ class SpreadReadersTest {
 
         long lag = scene.end()
                 - apps.stream().mapToLong(app -> app.reader.position()).min().orElseThrow();
-        System.out.printf("Brokers sent %.0f MB/s on average, and %.0f at most (simulated)%n", sent.getAverage() / 2e6, sent.getMax() / 2e6);
+        System.out.printf(
+                "Brokers sent %.0f MB/s on average, and %.0f at most (simulated)%n",
+                sent.getAverage() / 2e6, sent.getMax() / 2e6);
         assertThat((double) sent.getMax()).isLessThan(1.5 * sent.getAverage());
         assertThat(lag).as("messages, of which 50 ms have 500").isLessThan(500);
     }
@@ -51,7 +53,9 @@ class SpreadReadersTest {
         Scene scene = new Scene(1, 0).valueBytes(4_000).batchMessages(mbPerS / 4);
         IntStream.range(3, 8).forEach(i -> scene.cluster.addNode("broker"));
         scene.start(16, publisher -> publisher);
-        scene.cluster.machines().forEach(broker -> scene.cluster.world().network().cap(broker, LINK_BYTES_PER_S));
+        scene.cluster
+                .machines()
+                .forEach(broker -> scene.cluster.world().network().cap(broker, LINK_BYTES_PER_S));
         scene.startLoad(ofMillis(1));
         return scene;
     }
@@ -66,7 +70,9 @@ class SpreadReadersTest {
     }
 
     private static long sent(SimMachine broker) {
-        return Arrays.stream(Service.values()).mapToLong(broker.traffic()::bytesSent).sum();
+        return Arrays.stream(Service.values())
+                .mapToLong(broker.traffic()::bytesSent)
+                .sum();
     }
 
     private static void run(Scene scene, List<App> apps, int tenths) {
