@@ -91,3 +91,9 @@ A verdict comes from reading both versions, unless it names a run.
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
 | `ReturnedMemoryTest.aCancelledPullCountsWhileTheCacheKeepsItsDemand` | It used the bare pull of 0.3, which made a demand at once. A subscription that is cancelled at once makes none. Now each of 500 lives for 4 ms, and four fifths must still be refused | Outdated, since its message is gone. As strict: the same share and the same return to zero. Two pulls fill the share, so a server that freed one at its cancel would refuse none. The burst is left to the test before it |
+
+## Signs of life
+
+| Test | What was wrong, and what it asks now | Verdict |
+| --- | --- | --- |
+| `TlsTransportTest.requestsForKeyUpdatesShareOneReply` | It counted all bytes from the node, which now include a sign of life for each tick that the run takes. It uses a service between nodes, which has none, with the same limits | Not yet checked |

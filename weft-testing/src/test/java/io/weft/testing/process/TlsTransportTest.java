@@ -154,7 +154,8 @@ class TlsTransportTest {
     /** The node decrypts past Netty's bound on such replies, so none may pile up for a client that would not read them. */
     @Test
     void requestsForKeyUpdatesShareOneReply() throws Exception {
-        connect(SslProvider.JDK);
+        // A client would also get signs of life, as many as the run's time allows.
+        connect(SslProvider.JDK, Service.STORE);
         loop.execute(() -> send(new byte[1]));
         echoes.take();
         Channel channel = secured.get();
@@ -188,6 +189,10 @@ class TlsTransportTest {
     }
 
     private void connect(SslProvider provider) throws IOException {
+        connect(provider, Service.BROKER);
+    }
+
+    private void connect(SslProvider provider, Service service) throws IOException {
         Authority.create(folder, "cluster").issueNode("node", List.of("127.0.0.1"));
         Path ca = folder.resolve("ca.pem");
         SslContext server = Tls.server(ca, folder.resolve("node.pem"), folder.resolve("node.key"));
@@ -204,7 +209,7 @@ class TlsTransportTest {
                     session.connection().setReading(false);
                     paused.complete(session.connection());
                 });
-        listener.serve(Service.BROKER, List.of(new Listener.Lane(lane, echo)));
+        listener.serve(service, List.of(new Listener.Lane(lane, echo)));
 
         SslContext tls = SslContextBuilder.forClient()
                 .sslProvider(provider)
@@ -215,7 +220,7 @@ class TlsTransportTest {
         loop = client.newLoop("client");
         Routes listen =
                 new Routes().onFrame(FrameType.BYTES, (session, body) -> echoes.add(ByteBufUtil.getBytes(body)));
-        Endpoint endpoint = new Endpoint("127.0.0.1:" + listener.port(), Service.BROKER);
+        Endpoint endpoint = new Endpoint("127.0.0.1:" + listener.port(), service);
         loop.execute(() -> connection = Session.connect(loop, endpoint, listen).connection());
     }
 }
