@@ -1,4 +1,5 @@
 package io.weft.core.catalog;
+import io.weft.core.host.NodeSettings;
 
 import io.weft.core.repair.RepairHeadroom;
 import io.weft.core.root.RootState;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 record RoomForCopies(RootState root, ClosedSegments closed, Retention retention, FreeSpace freeSpace) {
     private static final double MIB = 1 << 20;
 
-    /** Null if they fit. */
+    /** Null if they fit, or if the command itself will refuse that f. */
     @Nullable
     Failure refusalOf(int faults) {
         int added = faults - root.promisedFaults();
-        if (added <= 0 || faults == root.faults()) {
+        if (added <= 0 || faults == root.faults() || faults > NodeSettings.MOST_FAULTS) {
             return null;
         }
         List<Member> brokers = root.view().members().values().stream()
