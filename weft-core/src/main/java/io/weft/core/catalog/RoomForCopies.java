@@ -1,6 +1,6 @@
 package io.weft.core.catalog;
-import io.weft.core.host.NodeSettings;
 
+import io.weft.core.host.NodeSettings;
 import io.weft.core.repair.RepairHeadroom;
 import io.weft.core.root.RootState;
 import io.weft.core.view.Member;
