@@ -45,6 +45,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private boolean delivering;
     private int peerRelease;
+    private int heardInWindow;
     private boolean awaitsWelcome;
     private boolean open = true;
     private boolean paused;
@@ -378,6 +379,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (vigil != null) {
             vigil.onReceived();
         }
+        heardInWindow = loop.spacing().onRead(heardInWindow);
         take((ByteBuf) message);
     }
 
