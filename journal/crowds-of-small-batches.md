@@ -27,7 +27,7 @@ With own connections a message costs a client's loop 21 µs at 120,000/s, and a 
 
 ## Each change by itself
 
-[A patch](alternatives/crowd-switches.patch) has the switches and the scripts. Each cell is one step of 2 s in one cluster, so a p99 is mostly noise. Cores are those of the brokers' loops and of the client's.
+[A patch](alternatives/crowd-switches.patch) has the switches. Each cell is one step of 2 s in one cluster, so a p99 is mostly noise. Cores are those of the brokers' loops and of the client's.
 
 | Own connections | 120,000/s: p50 / p99 ms | Cores | 180,000/s | Cores |
 | --- | --- | --- | --- | --- |
