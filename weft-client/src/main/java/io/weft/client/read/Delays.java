@@ -64,9 +64,11 @@ final class Delays {
         }
 
         int lateEchoes(long usualNs) {
-            return (int) Arrays.stream(samplesNs)
-                    .filter(sampleNs -> sampleNs > 2 * usualNs + MARGIN_NS)
-                    .count();
+            int late = 0;
+            for (long sampleNs : samplesNs) {
+                late += sampleNs > 2 * usualNs + MARGIN_NS ? 1 : 0;
+            }
+            return late;
         }
 
         long latestNs() {
@@ -119,7 +121,7 @@ final class Delays {
     /** False if its last echoes were all so quick that no comparison could count against it. A starved server has quick ones too. */
     boolean mayBeSlow(String address) {
         Server server = servers.get(address);
-        if (server == null) {
+        if (server == null || (server.state == State.IDLE && server.lateEchoes(0) == 0)) {
             return false;
         }
         long busyNs = 2 * busyNs(address);
@@ -137,12 +139,13 @@ final class Delays {
      */
     boolean isAloneSlow(String address) {
         Server judged = servers.get(address);
+        if (judged == null || judged.lateEchoes(0) <= SAMPLES / 2) {
+            return false;
+        }
         List<Server> others =
                 servers.values().stream().filter(server -> server != judged).toList();
         int echoes = others.stream().mapToInt(server -> server.count).sum();
-        if (judged == null
-                || others.isEmpty()
-                || echoes < Math.min(WITNESS_ECHOES, WITNESS_ECHOES / 3 * others.size())) {
+        if (others.isEmpty() || echoes < Math.min(WITNESS_ECHOES, WITNESS_ECHOES / 3 * others.size())) {
             return false;
         }
         long recentNs = others.stream()

@@ -110,6 +110,9 @@ final class SlowRelays {
     }
 
     private List<String> resting() {
+        if (health.isEmpty()) {
+            return List.of();
+        }
         return health.entrySet().stream()
                 .filter(server -> server.getValue().state() == PeerHealth.State.AVOIDED)
                 .map(Map.Entry::getKey)
