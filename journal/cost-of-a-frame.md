@@ -34,3 +34,38 @@ Nothing is handed over by force, so a loan that does not pay costs no wake-up.
 Netty's `ManualIoEventLoop` keeps its first thread for good, so `SocketLoop` replaces it for all loops. The simulator's loops never lend themselves.
 
 Two savings come with the loan. No timer ends the first 10 ms of a guest's wait, so timers run with the frames. And no small frame is copied, since the slab holds only this reader's bytes.
+
+## What it gains
+
+**These figures are from a busy machine**, with a load of 40 to 55 on 32 cores, in turns, on JDK 25. They need repeating on an idle one, and at full size.
+The load is `bench/readers --busiest 3 'full readers=60 prime=10 retention=128MiB'`: about 125 frames of 64 KB a second for each reader, who commits five times a second. Both builds have stripes.
+
+| | Two threads | The lent loop |
+| --- | --- | --- |
+| Clients' CPU seconds for a GB | 2.35, 2.54 | 2.05, 1.71, 2.01 |
+| Wake-ups a second for each reader: the loop's thread + the application's | 212 + 125, 211 + 120 | 37 + 162, 37 + 161, 37 + 159 |
+| Delivery p99, ms | 19, 28 | 21, 19, 21 |
+
+So wake-ups fall by 41%, and the cost by about a fifth. The aim was a third of 0.5's 3.5, and these runs miss it. With 96 members, on a machine whose load was near 80, one run of each
+gave 8.0 and 8.8, which shows nothing. The loan, the quiet timers and the saved copy were not measured apart. Frames of 64 KB were not copied before either.
+A server whose echoes are all quick is now judged without a comparison. That work was 2.3% of the members' profile.
+
+[A program with no library](alternatives/frame-roofline.c) gives the roofline on the same machine, in µs for each frame:
+
+| Frame | One thread | With a timeout on its wait | And a second thread to wake |
+| --- | --- | --- | --- |
+| 8 KB | 26 | 27 | 42 |
+| 64 KB | 33 | 35 | 49 |
+
+That is 0.55 CPU seconds for a GB of large frames, and 3.4 for small ones. Small frames get much cheaper only by being fewer.
+
+## Wrong guesses
+
+- Checksums are not the cost. All of the JVM's stubs, which are the CRCs and the benchmark's own copy, take 4.4% of the profile. So every pass stays.
+- A first profile had 5.5% in `hrtimer_cancel`, which suggested waiting without a timeout. The roofline shows 2 µs for it, and another thread that kept the time would cost more.
+- Credit wakes the loop once for 8 MiB, which is too seldom to count.
+
+## What is left
+
+The profile is flat: 42% in system calls, a tenth in the benchmark's checks, 3% each in working out commits and in echoes, and no method of the client above 3% by itself.
+Each commit recalls the loop, which with the watch is the 37 wake-ups of its own thread. A client's first publisher and first reader share a loop, so such a reader gains nothing, though the client may have idle loops.
