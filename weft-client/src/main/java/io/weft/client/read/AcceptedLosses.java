@@ -87,25 +87,29 @@ public final class AcceptedLosses {
         if (floors.topics().isEmpty()) {
             return passed;
         }
-        return excused(passed, position, furthest(slots, positions)).withHandedTo(Long.MAX_VALUE);
+        return (passed.isNew(position) ? excused(passed) : excusedOfUnseen(passed, furthest(slots, positions)))
+                .withHandedTo(Long.MAX_VALUE);
     }
 
     /** A reader without a group must keep to the borders of any bookmark that it has given. */
     synchronized void excuseAsInBookmark(Slots slots, IntToLongFunction positions) {
-        long lowest = slots.stream().mapToLong(positions).min().orElse(0);
+        Slots fresh = Slots.where(slot -> slots.has(slot) && of(slot).isNew(positions.applyAsLong(slot)));
         long furthest = furthest(slots, positions);
-        marks.update(slots, own -> excused(own, lowest, furthest));
+        marks.update(fresh, this::excused);
+        marks.update(slots.without(fresh), own -> excusedOfUnseen(own, furthest));
     }
 
     private static long furthest(Slots slots, IntToLongFunction positions) {
         return slots.stream().mapToLong(positions).max().orElse(0);
     }
 
-    private PassedFloors excused(PassedFloors passed, long position, long furthest) {
+    private PassedFloors excused(PassedFloors passed) {
+        return passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone()));
+    }
+
+    /** Only for the topics of which it has seen nothing. */
+    private PassedFloors excusedOfUnseen(PassedFloors passed, long furthest) {
         PassedFloors gone = PassedFloors.NONE.withTombstonesOf(floors.gone());
-        if (passed.isNew(position)) {
-            return passed.and(gone);
-        }
         Set<String> unseen = floors.topics().stream()
                 .filter(topic -> floors.created(topic) != Long.MAX_VALUE
                         && floors.created(topic) >= passed.unseenFrom(furthest)
