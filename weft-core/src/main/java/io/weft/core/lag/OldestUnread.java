@@ -29,6 +29,10 @@ final class OldestUnread {
     private final List<Oldest> found = new ArrayList<>();
     private final Map<Long, CompletableFuture<Optional<OrderClock.Ordered>>> times = new HashMap<>();
     private final Loop.Timer limit;
+
+    /** Below this, the index may have named a position before a bookmark's first message, though its time is still known exactly. */
+    private long archivedBelow;
+
     private int unfinished;
     private boolean ended;
 
@@ -57,6 +61,7 @@ final class OldestUnread {
         Consumer<List<Answer>> take = answers -> {
             Map<Bookmark, Long> firsts = new HashMap<>();
             for (int i = 0; i < asked.size(); i++) {
+                archivedBelow = Math.max(archivedBelow, answers.get(i).start());
                 long first = answers.get(i).places().get(0).position();
                 firsts.put(asked.get(i), first < answers.get(i).through() ? first : Long.MAX_VALUE);
             }
@@ -112,7 +117,7 @@ final class OldestUnread {
                             group.name(),
                             oldest.at(),
                             Math.max(0, nowMs - ordered.wallMs()),
-                            !ordered.isArchived(),
+                            !ordered.isArchived() && oldest.at() >= archivedBelow,
                             group.ownersOf(oldest.slots()))));
                     if (--unfinished == 0) {
                         finish();
