@@ -72,3 +72,7 @@ A trace showed one broker cut to 3 MB/s by such noise, and all readers waiting f
 | And one young segment no longer excuses a session's others (chosen) | 0 of 20, up to 1.35 |
 
 Those misses were single bursts of 3 to 4 MB. A replay reads ahead to the log's end, and bytes under 1.5 s old went out unpaced. That may also explain [the earlier misses](background-work.md#the-budget).
+
+## What is not shown
+
+The budget that was chosen has not run on a quiet machine, so the target is shown only in the simulator. The runs above are of its forerunners, of which only one gained 3 s a second within 1.5 times the p99 of acknowledgements. Its delivery p99 rose 1.75 times.
