@@ -7,6 +7,26 @@ At 500,000 messages a second, the targets were three quarters of 0.5's cores and
 
 All figures are from idle 32-vCPU virtual machines with JDK 25, five nodes, f = 2 and `--retention 512MiB`, unless they say otherwise. No step had a violation.
 
+## The result
+
+Three runs of each in turn. 0.5 ran 700,000/s for only 20 s, and the new code for 60. These cores include about 0.55 for the compilers at the lower rate.
+
+```sh
+bench/point --retention 512MiB --prime 17 --prime-rate 600000 --warmup 1 --seconds 6 --rates 500000 --then='--prime 0 --seconds 60 --rates 700000'
+```
+
+| | c8f3c50e | 04493600 | Target |
+| --- | --- | --- | --- |
+| 500,000/s: server cores | 7.2, 6.7, 7.0 | 5.6, 5.6, 5.6 | 0.75 of them. **It is 0.80** |
+| Ack p50, ms | 5.9, 5.3, 5.8 | 5.4, 4.9, 5.4 | 0.8. **It is 0.93** |
+| Ack p99, ms | 13.6, 17.2, 14.5 | 13.2, 9.4, 10.6 | |
+| Wake-ups a second, thousand | 45, 47, 45 | 26, 28, 27 | |
+| 700,000/s: server cores | 7.6, 7.2, 7.1 | 5.6, 5.6, 5.6 | |
+| Ack p50 / p99, ms | 7.9 / 20.4, 8.0 / 20.3, 8.2 / 21.1 | 6.6 / 18.0, 7.3 / 20.2, 8.1 / 39.1 | 20 ms. **One run of three held it** |
+
+So all three targets are missed. The files were 5.0 to 5.6 GB in every run, twice what retention keeps and [where this disk slows down](size-of-the-files.md).
+That is the next thing to try: up to 108 spare extents wait on each broker, and an extent stays until its last segment is trimmed. Their shares were not measured.
+
 ## Each change by itself
 
 [A patch](alternatives/lane-switches.patch) has the switches, `bench/probe` and the plans that ran. These are single runs, whose cores leave out the compilers. Differences under 0.3 cores or 0.4 ms are noise.
@@ -70,7 +90,8 @@ Switches in one cluster. None was kept.
 
 **A wrong guess** was that the disk's operations set the median, and that rounds in step would shorten it. They took the disk from 94% busy to 77%, and the median stayed.
 
-**Two lanes** on this shared disk cost 1.3 cores and 1.8 ms more, for the same peak.
+**Two lanes** on this shared disk cost 1.3 cores and 1.8 ms more, for the same peak. But one lane took three quarters of a core at 200 MB/s of batches, and a broker that had two threads for that now has one.
+So a broker with a machine of its own gets its second lane from 8 cores, and no longer from 16. That is reasoned, and was not measured on separate machines.
 
 ## The tail
 

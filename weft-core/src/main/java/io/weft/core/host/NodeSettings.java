@@ -62,9 +62,10 @@ public final class NodeSettings {
         return advertised.isEmpty() ? settings.get(LISTEN) : advertised;
     }
 
-    /** The lanes that suit each of so many nodes on this machine. More lanes make more syncs, each of fewer bytes. */
+    /** The lanes that suit each of so many nodes on this machine. More lanes make more syncs, each of fewer bytes, which costs most on a shared disk. */
     public static int lanesFor(int nodes) {
-        return Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / nodes / 8));
+        int coresForALane = nodes == 1 ? 4 : 8;
+        return Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / nodes / coresForALane));
     }
 
     private static List<String> split(String text) {
