@@ -50,28 +50,29 @@ A verdict comes from reading both versions, unless it names a run.
 
 ## Only 0.5 runs beside 0.6
 
-[The design](refusing-0.3-and-0.4.md) ends clusters that serve in format 3 or 4. No second reader has checked this section yet.
+[The design](refusing-0.3-and-0.4.md) ends clusters that serve in format 3 or 4.
+The old tests were right for 0.5, and are outdated: each needed a peer that is now refused.
 
-| Test | What became of it | Why |
-| --- | --- | --- |
-| `OldRequestsTest.itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt` | The same three trims, on a lone root in format 3, with one topic | Old logs still hold those commands |
-| `OldRequestsTest`, its three other tests | Deleted | No leader or client of 0.3 gets past the greeting, as `OldPeersTest` checks for 0.1 to 0.4 |
-| `OverloadTest.lastingOverloadIsCarriedNearThePeakAndSharedFairly`, `UserQuotaTest` | The overload of 0.3's clients is deleted. The other cases run with today's client, at the limits that 0.4's had | Likewise |
-| `PreambleTest.anEarlierFormatLeavesPinsUncompressed` | Deleted | No batch is built for format 3 |
-| `OverloadTest.aSaturatedLaneDoesNotInviteResends` | `aSaturatedLaneAnswersEveryQuestionButNoPadding` | Answers were held back only from clients of 0.3 |
-| `ClusterSettingsTest.untilAnUpgradeHasEndedTheyDoIfAllStateTheSame` | Ported to `UnfinishedUpgradesTest`, on disks that 0.5 wrote | The change must be replayed, and files must make no further one |
-| `OwnOffsetsTest.aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded` | Ported likewise | A fence from format 3 must become its bucket's |
-| `TrimInAnUpgradeTest.aTotalThatCannotBeCarriedOverExactlySaysSo` | Ported likewise | A trim can still be waiting at the upgrade |
-| `TopicsInAnUpgradeTest.aSizedTopicKeepsTheAgeThatItsMessagesHad` | Ported likewise | The step to format 5 still carries the age over |
-| `TrimInAnUpgradeTest.unlessTheDisksAreFull` | `fullDisksAreTrimmed`, at the first start on the disks of 0.3 | It still holds |
-| `UpgradeStepsTest.aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo` | The same with a node of 0.5, and a change of format 6 | It still holds |
-| `KafkaOffsetsTest.aListenerAsksNoOlderNodeWhatOnlyItsOwnCanAnswer` | `UpgradeStepsTest.aNodesClientAsksNoOlderNodeWhatOnlyItsOwnCanAnswer`, with nodes of 0.5 | It still holds |
-| `BackupHoldsTest`, two tests of upgrades | `duringAnUpgradeAClusterIsBackedUp`, from 0.5, with and without a store. The expected failure passes | Format 5 has holds, so nothing is refused |
-| `UpgradeStepsTest.itGoesAsFarAsItsOldestMemberKnows` | Deleted. The tests of a stopped cluster, and of a crash in its step, now take 0.3 and 0.4 too | Only one step waits for members |
-| `TrimInAnUpgradeTest.aTrimWaitsUntilTheLastOldNodeHasGone`, `TrimOutcomeTest.oneThatAnUpgradeWouldHoldUpIsRefusedAndDoesNotFollowIt`, `KafkaOffsetsTest.aTopicThatIsUsedDuringAnUpgradeKeepsItsPartitions` | Deleted | They guarded against listeners of 0.3 |
-| `RecordDeletionTest.duringAnUpgradeACutAmongThoseFilesFailsUnlessTheyAreHidden`, `TopicsInAnUpgradeTest.onlyChangesThatThoseRulesGetWrongWaitForItsEnd` | Deleted | They expected refusals of format 4 |
-| `RecoveryInAnUpgradeTest`, five tests of `UpgradeStepsTest`, `TrimOutcomeTest.withoutListenersItIsDoneWhenItSucceedsThoughABrokerIsDown` | The old node is of 0.5, on that release's disks | It is the only old node left |
-| `KafkaOffsetsTest.oldCommitsStayValidAndClientsWorkThroughAnUpgrade`, `TopicChangesTest.theTopicsOfRelease3AreAdopted`, `TopicIndexTest.anUpgradeCountsWhatIsKeptAndNumbersItByPosition` | They start the disks of 0.3 with no old node, and lose their checks of the time in format 3 | That time is gone |
+| Test | What became of it | Why | Verdict |
+| --- | --- | --- | --- |
+| `OldRequestsTest.itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt` | The same three trims, on a lone root in format 3, with one topic | Old logs still hold those commands | As strict on the three outcomes. One topic cannot show that every topic needs an edge |
+| `OldRequestsTest`, its three other tests | Deleted | No leader or client of 0.3 gets past the greeting, as `OldPeersTest` checks for 0.1 to 0.4 | Nothing can send those requests |
+| `OverloadTest.lastingOverloadIsCarriedNearThePeakAndSharedFairly`, `UserQuotaTest` | The overload of 0.3's clients is deleted. The other cases run with today's client, at the limits that 0.4's had | Likewise | As strict: the same shares, timeouts and seeds |
+| `PreambleTest.anEarlierFormatLeavesPinsUncompressed` | Deleted | No batch is built for format 3 | The case cannot arise |
+| `OverloadTest.aSaturatedLaneDoesNotInviteResends` | `aSaturatedLaneAnswersEveryQuestionButNoPadding` | Answers were held back only from clients of 0.3 | As strict: the same pongs, and exactly 500 answers |
+| `ClusterSettingsTest.untilAnUpgradeHasEndedTheyDoIfAllStateTheSame` | Ported to `UnfinishedUpgradesTest`, on disks that 0.5 wrote | The change must be replayed, and files must make no further one | As strict: 20 days, against files that say 10 |
+| `OwnOffsetsTest.aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded` | Ported likewise | A fence from format 3 must become its bucket's | As strict after the upgrade. The fence before it can no longer be asked for |
+| `TrimInAnUpgradeTest.aTotalThatCannotBeCarriedOverExactlySaysSo` | Ported likewise | A trim can still be waiting at the upgrade | As strict: the same assertions |
+| `TopicsInAnUpgradeTest.aSizedTopicKeepsTheAgeThatItsMessagesHad` | Ported likewise | The step to format 5 still carries the age over | As strict: the same assertions and times |
+| `TrimInAnUpgradeTest.unlessTheDisksAreFull` | `fullDisksAreTrimmed`, at the first start on the disks of 0.3 | It still holds | **Weaker.** It takes "has a leader and is not ready" for full disks. The old test was healthy first, but a cluster that is starting is not ready either. It should wait until status names full disks |
+| `UpgradeStepsTest.aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo` | The same with a node of 0.5, and a change of format 6 | It still holds | As strict. 0.5 does not have `DeleteExactly` |
+| `KafkaOffsetsTest.aListenerAsksNoOlderNodeWhatOnlyItsOwnCanAnswer` | `UpgradeStepsTest.aNodesClientAsksNoOlderNodeWhatOnlyItsOwnCanAnswer`, with nodes of 0.5 | It still holds | As strict for the choice of a node: four clients, three rounds, and a request of release 6. No listener takes part |
+| `BackupHoldsTest`, two tests of upgrades | `duringAnUpgradeAClusterIsBackedUp`, from 0.5, with and without a store. The expected failure passes | Format 5 has holds, so nothing is refused | Stricter with a store. Without one it publishes nothing first, so the backup's end is that of the stored log |
+| `UpgradeStepsTest.itGoesAsFarAsItsOldestMemberKnows` | Deleted. The tests of a stopped cluster, and of a crash in its step, now take 0.3 and 0.4 too | Only one step waits for members | The case cannot arise, and the two others are stricter |
+| `TrimInAnUpgradeTest.aTrimWaitsUntilTheLastOldNodeHasGone`, `TrimOutcomeTest.oneThatAnUpgradeWouldHoldUpIsRefusedAndDoesNotFollowIt`, `KafkaOffsetsTest.aTopicThatIsUsedDuringAnUpgradeKeepsItsPartitions` | Deleted | They guarded against listeners of 0.3 | Those listeners are refused. But `OldEntries` still runs until the topics are adopted, and has lost its test of storing an entry |
+| `RecordDeletionTest.duringAnUpgradeACutAmongThoseFilesFailsUnlessTheyAreHidden`, `TopicsInAnUpgradeTest.onlyChangesThatThoseRulesGetWrongWaitForItsEnd` | Deleted | They expected refusals of format 4 | The refusals cannot arise. `RecordDeletionTest` keeps its cuts after the upgrade |
+| `RecoveryInAnUpgradeTest`, five tests of `UpgradeStepsTest`, `TrimOutcomeTest.withoutListenersItIsDoneWhenItSucceedsThoughABrokerIsDown` | The old node is of 0.5, on that release's disks | It is the only old node left | As strict: the same assertions, for format 5 |
+| `KafkaOffsetsTest.oldCommitsStayValidAndClientsWorkThroughAnUpgrade`, `TopicChangesTest.theTopicsOfRelease3AreAdopted`, `TopicIndexTest.anUpgradeCountsWhatIsKeptAndNumbersItByPosition` | They start the disks of 0.3 with no old node, and lose their checks of the time in format 3 | That time is gone | As strict on the stored messages and topics. **Weaker** on the time before the adoption, which can still be long after 0.1: `PartitionsAfterUpgradeTest` publishes and reads then, but does not list topics or try a creation |
 
 ## Others
 
@@ -84,6 +85,8 @@ A verdict comes from reading both versions, unless it names a run.
 | `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | 1.25 copies with relays too, where it allowed 1.5 | Stricter |
 | `KafkaFetchTest.onceHalfIsSpentOnlyThoseThatReadQuicklyGetLargeResponses` | A quick consumer gets as much as with no shortage, which is over the half that it asked before | Stricter |
 | `ArchiveFileTest` | Rows carry the new flag, and keys may be scattered | Stricter |
+| The product simulation's `Account` and `KeyStates` | A group may miss a position that the operator has asked to skip, and may end on the value before it. A member that joins after the skip must not get it | The old rules were right until skips existed. As strict for every other position and group. **A little wider than the design:** the position stays excused if the skip is refused, even at its first attempt |
+| `Sender.assertAllOrdered`, as `FleetTest` uses it | It waits up to a second for the batches that the test's own sender holds back, and then flushes | The old one was wrong: a flush cannot wait for what the publisher has not been given. As strict: every assertion stays, and those batches count towards the limit of 500 ms that follows |
 | The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Run: seeds 4 and 6 catch them |
 
 ## [Stripes](stripes.md)
@@ -96,4 +99,4 @@ A verdict comes from reading both versions, unless it names a run.
 
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
-| `TlsTransportTest.requestsForKeyUpdatesShareOneReply` | It counted all bytes from the node, which now include a sign of life for each tick that the run takes. It uses a service between nodes, which has none, with the same limits | Not yet checked |
+| `TlsTransportTest.requestsForKeyUpdatesShareOneReply` | It counted all bytes from the node, which now include a sign of life for each tick that the run takes. It uses a service between nodes, which has none, with the same limits | Outdated: its bound had come to depend on the run's time. As strict: 1,000 requests still get at most 200 bytes, through the same `TlsHandler`. No test bounds the replies that go out with signs of life |
