@@ -119,6 +119,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does one loop for a lane gain?](one-loop-for-a-lane.md) | A quarter of the cores and an eighth of the median. Rounds in step and less background work gained nothing |
 | [What is left to save on a crowd's single messages?](crowds-of-small-batches.md) | Wake-ups, by spacing out the turns of a loop with many connections. The work for each batch is an eighth of the servers' time |
 | [What does one loop for a lane gain?](one-loop-for-a-lane.md) | A fifth of the cores and 7% of the median, which is short of the targets. Rounds in step and less background work gained nothing |
+| [What is left to save on a crowd's single messages?](crowds-of-small-batches.md) | Little in each batch. Spaced turns saved an eighth of the cores and gained no rate, so they were taken back. Both targets are missed |
 | [What would a redesign of the write path gain?](write-path-bounds.md) | A fifth of the cores, from one loop for a lane. No quick change raised the rate that holds 20 ms |
 
 ## Reading

@@ -2,12 +2,14 @@ package io.weft.protocol.batch;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.util.internal.PlatformDependent;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * The buffer of a small batch, on the heap. One thread fills it and another frees it, for which Netty's pools take a lock and
- * make several objects. Here only the array is used again, and a process keeps at most 26 MiB of those.
+ * make several objects. Here only the array is used again, and a process keeps at most 13 MiB of those.
  */
 final class SmallBuffer extends UnpooledHeapByteBuf {
     static final int MOST_BYTES = 2560;
@@ -16,8 +18,10 @@ final class SmallBuffer extends UnpooledHeapByteBuf {
     private static final int UNPOOLED_BYTES = 512;
 
     private static final int STEP_BYTES = 256;
-    private static final List<SmallArrays> FREE = IntStream.rangeClosed(1, (MOST_BYTES - UNPOOLED_BYTES) / STEP_BYTES)
-            .mapToObj(steps -> new SmallArrays(UNPOOLED_BYTES + steps * STEP_BYTES))
+    private static final int KEPT_OF_A_SIZE = 1024;
+    private static final List<Queue<byte[]>> FREE = Stream.generate(
+                    () -> PlatformDependent.<byte[]>newFixedMpmcQueue(KEPT_OF_A_SIZE))
+            .limit((MOST_BYTES - UNPOOLED_BYTES) / STEP_BYTES)
             .toList();
 
     SmallBuffer(ByteBufAllocator allocator, int bytes) {
@@ -26,13 +30,14 @@ final class SmallBuffer extends UnpooledHeapByteBuf {
 
     @Override
     protected byte[] allocateArray(int bytes) {
-        return isPooled(bytes) ? free(bytes).take() : new byte[bytes];
+        byte[] used = isPooled(bytes) ? free(bytes).poll() : null;
+        return used == null ? new byte[bytes] : used;
     }
 
     @Override
     protected void freeArray(byte[] array) {
         if (isPooled(array.length)) {
-            free(array.length).giveBack(array);
+            free(array.length).offer(array);
         }
     }
 
@@ -40,7 +45,7 @@ final class SmallBuffer extends UnpooledHeapByteBuf {
         return bytes > UNPOOLED_BYTES && bytes <= MOST_BYTES && bytes % STEP_BYTES == 0;
     }
 
-    private static SmallArrays free(int bytes) {
+    private static Queue<byte[]> free(int bytes) {
         return FREE.get((bytes - UNPOOLED_BYTES) / STEP_BYTES - 1);
     }
 }

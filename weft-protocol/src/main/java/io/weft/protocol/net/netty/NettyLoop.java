@@ -16,7 +16,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,6 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Slab slab = new Slab();
-    private final TurnSpacing spacing = new TurnSpacing(System.nanoTime());
     private volatile @Nullable Runnable onLent;
     private boolean endingTurn;
     private boolean stopping;
@@ -203,10 +201,6 @@ public final class NettyLoop implements Loop {
         return transport;
     }
 
-    TurnSpacing spacing() {
-        return spacing;
-    }
-
     Slab slab() {
         return slab;
     }
@@ -268,10 +262,6 @@ public final class NettyLoop implements Loop {
     }
 
     private void turn() {
-        long pauseNs = spacing.pauseNs(nowNs());
-        if (pauseNs > 0 && hasNoWork() && !io.hasTasks()) {
-            LockSupport.parkNanos(pauseNs);
-        }
         io.serve(0, SocketLoop.FOR_EVER);
         long endNs = nowNs() + SHARE_OF_TURN_NS;
         for (int left = TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && nowNs() - endNs < 0; left--) {

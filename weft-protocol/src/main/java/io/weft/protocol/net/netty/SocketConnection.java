@@ -45,7 +45,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private boolean delivering;
     private int peerRelease;
-    private int heardInWindow;
     private boolean awaitsWelcome;
     private boolean open = true;
     private boolean paused;
@@ -379,7 +378,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (vigil != null) {
             vigil.onReceived();
         }
-        heardInWindow = loop.spacing().onRead(heardInWindow);
         take((ByteBuf) message);
     }
 
