@@ -5,7 +5,7 @@
 Release 0.5 holds 300,000 single messages a second within an ack p99 of 20 ms, and the target was 450,000. For 2,000 publishers with connections of their own, it was 1.3 times 0.5's rate.
 The plan was that small batches of one turn share one append and one frame to each shard, over flat arrays, and that a client's publishers might [share one identity](write-path-bounds.md#one-identity-for-many-publishers).
 
-Figures are from idle 32-vCPU virtual machines with JDK 25, five nodes, f = 2 and `--retention 512MiB`. Each table is one machine. No step had a violation.
+Figures are from idle 32-vCPU virtual machines with JDK 25, five nodes, f = 2 and `--retention 512MiB`. Each table is one machine. No step in them had a violation.
 
 ## Where a single message's time goes
 
@@ -69,12 +69,12 @@ We had guessed at contention. What remains looks like the first touch of an arra
 | 450,000/s, in steps of 2 or 3 s | p50, ms | p99 | Server cores |
 | --- | --- | --- | --- |
 | Before one loop for a lane, in two clusters | 7.4 to 10.6 | 25 to 52 | 7.9 to 9.5 |
-| With it, on another machine | 10.0 to 11.8 | 41 to 50 | 7.0 to 7.7 |
+| With it, spaced turns and bundles, on another machine | 10.0 to 11.8 | 41 to 50 | 7.0 to 7.7 |
 
-The second held 350,000/s at 7.1 / 19.6, in one step. The files were 5.0 to 5.4 GB, [where this disk slows down](size-of-the-files.md), and the first step of each row ran under the profiler.
+The second held 350,000/s at 7.1 / 19.6, in one step. The files were 5.0 to 5.4 GB, [where this disk slows down](size-of-the-files.md), and one step of each row ran under the profiler.
 
 [A trace](alternatives/stall-trace.patch) noted long turns, pauses, syncs and commits for 13 s, on a host that was short of processors. Acknowledgements passed 18 ms in 53 episodes.
-Of the 16 largest, at least 14 had a sync of the root or of a store that took 6 to 17 ms, and five a snapshot of the root among their longest events. In one the root's loop took 26 ms, while it applied an entry or began a snapshot.
+Each of the 16 largest had a sync of the root or of a store that took 6 to 17 ms, and seven had a snapshot of the root among their longest events. In one the root's loop took 26 ms, while it applied an entry or began a snapshot.
 The nodes' young collections took 3 to 9 ms, and came every 1 to 8 s. So the tail goes with slow syncs on the shared disk, and whether the snapshots cause some of them is the next thing to try.
 
 ## The choice
