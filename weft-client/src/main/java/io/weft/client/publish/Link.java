@@ -280,6 +280,13 @@ final class Link implements Receiver, Batch.Carrier {
         }
     }
 
+    /** Behind a late batch all are held, so only these answers can show that a congestion has ended. */
+    void observeHeld(Batch batch, long nowNs) {
+        if (residenceNs >= 0) {
+            brokers.latency.onPath(health, Math.max(0, nowNs - batch.sentNs - residenceNs));
+        }
+    }
+
     /** Comes after each report, whoever it was for. */
     void onReport(byte code, long nowNs) {
         residenceNs = -1;

@@ -172,6 +172,9 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
                 }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> {
+                if (current && code == Outcomes.HELD && batch.givenUpFor == null) {
+                    link.observeHeld(batch, nowNs);
+                }
                 deadlines.onMissing(value);
                 batch.onHeld(current && code == Outcomes.HELD, brokers.counts);
             }

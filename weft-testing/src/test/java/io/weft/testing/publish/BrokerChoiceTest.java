@@ -197,6 +197,24 @@ class BrokerChoiceTest {
     }
 
     @Test
+    void batchesThatAreHeldBehindAMissingOneShowThatACongestionHasEnded() {
+        Sender sender = Sender.open(cluster, weft.publisher());
+        cluster.world().network().intercept(frame -> Verdict.delay(ofMillis(frame.from() == app ? 700 : 0)));
+        sender.sendFor(ofSeconds(1), 5);
+        Sender.assertAllOrdered(afterRunning(6), List.of(sender));
+        Set<Long> toDrop = new HashSet<>(Set.of((long) sender.positions.size()));
+        countPayloads(frame -> toDrop.removeAll(Sender.payloadsIn(frame)) ? Verdict.DROP : Verdict.DELIVER);
+        sender.latenciesNs.clear();
+
+        sender.send();
+        sender.sendFor(ofSeconds(1), 20);
+        Sender.assertAllOrdered(afterRunning(1), List.of(sender));
+
+        assertThat(toDrop).isEmpty();
+        assertThat(Sender.longestNs(List.of(sender))).isLessThan(ofSeconds(1).toNanos());
+    }
+
+    @Test
     void aBatchParkedAtASilentBrokerIsAcknowledgedSoonAfterItsGapIsFilled() {
         Sender sender = Sender.open(cluster, weft.publisher());
         cluster.world()
