@@ -11,7 +11,7 @@ import java.util.OptionalLong;
  *
  * @param position that of the oldest of its own messages that is kept, and that it has neither committed nor skipped
  * @param age how long ago that was ordered, or zero if there is none
- * @param exact false if only the archive has it. The position and the age may then be those of an earlier message
+ * @param exact false if only the archive has it, or a partition's records around it were deleted. The position and the age may then be those of an earlier message
  * @param members the ids of those of which one owns that message
  */
 public record Behind(OptionalLong position, Duration age, boolean exact, List<Long> members) {

@@ -3,15 +3,20 @@ package io.weft.core.lag;
 import io.weft.protocol.lag.LagMessages.Oldest;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,8 +35,8 @@ final class OldestUnread {
     private final Map<Long, CompletableFuture<Optional<OrderClock.Ordered>>> times = new HashMap<>();
     private final Loop.Timer limit;
 
-    /** Below this, the index may have named a position before a bookmark's first message, though its time is still known exactly. */
-    private long archivedBelow;
+    /** The bookmarks that a search has brought to a message which is certain to be their first. */
+    private final Set<Bookmark> certain = new HashSet<>();
 
     private int unfinished;
     private boolean ended;
@@ -61,8 +66,11 @@ final class OldestUnread {
         Consumer<List<Answer>> take = answers -> {
             Map<Bookmark, Long> firsts = new HashMap<>();
             for (int i = 0; i < asked.size(); i++) {
-                archivedBelow = Math.max(archivedBelow, answers.get(i).start());
-                long first = answers.get(i).places().get(0).position();
+                Place place = answers.get(i).places().get(0);
+                long first = place.position();
+                if (place.isExact() && !mayBeHidden(asked.get(i), first)) {
+                    certain.add(asked.get(i).from(first));
+                }
                 firsts.put(asked.get(i), first < answers.get(i).through() ? first : Long.MAX_VALUE);
             }
             advance(from, firsts);
@@ -71,6 +79,14 @@ final class OldestUnread {
                 .map(mark -> new Question(mark.topic(), List.of(mark.first()), Times.SHORT_CALL_NS))
                 .toList();
         sources.index().ask(end, questions, Times.CALL_NS, take, failure -> finish());
+    }
+
+    /** A search of a whole topic does not heed the floors of single partitions. */
+    private boolean mayBeHidden(Bookmark mark, long position) {
+        Topic topic = sources.topics().topic(mark.topic());
+        return topic != null
+                && mark.partition() == Lookup.WHOLE_TOPIC
+                && position < topic.forReaders().highestFloor();
     }
 
     /** A group whose first message is one that it skips is asked about again. */
@@ -117,7 +133,7 @@ final class OldestUnread {
                             group.name(),
                             oldest.at(),
                             Math.max(0, nowMs - ordered.wallMs()),
-                            !ordered.isArchived() && oldest.at() >= archivedBelow,
+                            !ordered.isArchived() && (oldest.topic().isEmpty() || certain.contains(oldest)),
                             group.ownersOf(oldest.slots()))));
                     if (--unfinished == 0) {
                         finish();

@@ -182,6 +182,13 @@ final class ArchivedLookups {
         }
 
         CompletableFuture<Place> runFor(long patienceNs, Place edge, Place other) {
+            CompletableFuture<Place> found = runWithin(patienceNs, edge, other);
+            return lookup.isForFirst()
+                    ? found.thenApply(place -> place.position() < edge.position() ? place.asBound() : place)
+                    : found;
+        }
+
+        private CompletableFuture<Place> runWithin(long patienceNs, Place edge, Place other) {
             if (patienceNs <= 0) {
                 return run(edge, other);
             }

@@ -57,7 +57,7 @@ public final class LagMessages {
      *
      * @param position {@link #NOTHING_UNREAD} if there is none
      * @param ageMs how long ago it was ordered
-     * @param exact false in the archive, where the position and its time may be those of an earlier message
+     * @param exact false in the archive and below a partition's floor, where the position and its time may be those of an earlier message
      * @param members one of these owns it, if any does
      */
     @Sized

@@ -61,6 +61,11 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         return kind == Kind.POSITION || kind == Kind.START;
     }
 
+    /** Whether it seeks the first message from a position on. Its place is then exact only if that message is known to be there. */
+    public boolean isForFirst() {
+        return kind == Kind.TIME && value == Long.MIN_VALUE;
+    }
+
     /** Its messages below this position are hidden. */
     public long floorIn(Topic topic) {
         return partition < 0 ? topic.floor() : topic.floor(partition);

@@ -87,6 +87,11 @@ public record Place(
         return withBounds(Long.MAX_VALUE, offsetBound);
     }
 
+    /** For a place that may lie before the message that was sought. */
+    public Place asBound() {
+        return withBounds(latestMs, Long.MAX_VALUE);
+    }
+
     public Place formerly(long offsetBefore) {
         return withOffsets(position, offset, offsetAfterLast, offsetBefore == 0 ? FORMERLY_0 : offsetBefore);
     }
