@@ -53,6 +53,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [lent-loop-starves-and-deadlocks](lent-loop-starves-and-deadlocks.md) | A reader whose polls never waited got nothing, and a task in a poll could wait for itself |
 | [archived-oldest-shown-as-exact](archived-oldest-shown-as-exact.md) | A group was shown to wait at exactly a message of another topic |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |

@@ -59,6 +59,7 @@ public final class Weft implements AutoCloseable {
     private final ConditionalCalls conditions;
     private final Runnable stopThreads;
     private final Set<Thread> ownThreads = ConcurrentHashMap.newKeySet();
+    private final List<Loop> ownLoops;
     private final AtomicInteger nextPublishLoop = new AtomicInteger();
     private final AtomicInteger nextReadLoop = new AtomicInteger();
     private final AtomicBoolean closing = new AtomicBoolean();
@@ -66,6 +67,7 @@ public final class Weft implements AutoCloseable {
     private boolean gateway;
 
     Weft(List<? extends Loop> loops, List<String> seeds, History expected, long bufferBytes, Runnable stopThreads) {
+        this.ownLoops = List.copyOf(loops);
         this.binding = new Binding(expected);
         this.contexts = loops.stream()
                 .map(loop -> new ClientContext(loop, seeds, binding))
@@ -269,7 +271,7 @@ public final class Weft implements AutoCloseable {
         try {
             awaitIfAllowed(closeAsync());
         } finally {
-            if (closed.isDone() && !ownThreads.contains(Thread.currentThread())) {
+            if (closed.isDone() && !isInCallback()) {
                 stopThreads.run();
             } else {
                 // A thread cannot wait for its own end.
@@ -388,16 +390,25 @@ public final class Weft implements AutoCloseable {
     }
 
     void awaitIfAllowed(CompletableFuture<?> future) {
-        if (!ownThreads.contains(Thread.currentThread())) {
+        if (!isInCallback()) {
             await(future);
         }
     }
 
     void checkMayBlock() {
-        if (ownThreads.contains(Thread.currentThread())) {
+        if (isInCallback()) {
             throw new IllegalStateException("a callback of the client may not wait for the client:"
                     + " use tryPublish or an asynchronous form, or hand the work to another thread");
         }
+    }
+
+    /** A thread that polls may be running one of the loops. */
+    private boolean isInCallback() {
+        boolean isOwn = ownThreads.contains(Thread.currentThread());
+        for (int i = 0; !isOwn && i < ownLoops.size(); i++) {
+            isOwn = ownLoops.get(i).isCurrent();
+        }
+        return isOwn;
     }
 
     static WeftException interrupted() {

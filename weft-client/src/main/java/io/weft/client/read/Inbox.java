@@ -226,7 +226,10 @@ public final class Inbox {
      */
     public boolean await(long timeoutNs, boolean held) {
         Loop home = loop;
-        boolean borrowed = beginWait() && home != null && home.borrow(onLent, () -> hasArrived(held), timeoutNs);
+        // A guest that runs no turn would only keep the loop's own thread from taking it back.
+        boolean waits = timeoutNs > 0 && !Thread.currentThread().isInterrupted() && !hasArrived(held);
+        boolean borrowed =
+                waits && beginWait() && home != null && home.borrow(onLent, () -> hasArrived(held), timeoutNs);
         return endWait(borrowed ? 0 : timeoutNs, held);
     }
 

@@ -43,6 +43,11 @@ public interface Loop extends Executor {
     /** Starts connecting. Frames may be sent at once. A failure arrives later, as {@link Receiver#onClose}. */
     Connection connect(Endpoint endpoint, Receiver receiver);
 
+    /** Whether the caller's thread is known to run this loop just now. Any thread may ask. */
+    default boolean isCurrent() {
+        return false;
+    }
+
     /** Runs a task again and again, with the given pause between runs. */
     default Timer every(long periodNs, Runnable task) {
         return new RepeatingTimer(this, periodNs, task);

@@ -1,6 +1,7 @@
 package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.weft.cli.local.Layout;
@@ -89,6 +90,33 @@ class PollingThreadTest {
             take(reader.poll(Duration.ZERO));
         }
         assertThat(receiver).isNotSameAs(Thread.currentThread());
+    }
+
+    @Test
+    void soDoThoseOfAnInterruptedThread() {
+        publish();
+        Thread.currentThread().interrupt();
+        long deadlineNs = System.nanoTime() + 10 * SESSION.toNanos();
+        while (received < published && System.nanoTime() - deadlineNs < 0) {
+            take(reader.poll(LONG));
+        }
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(received).isEqualTo(published);
+    }
+
+    @Test
+    void aTaskThatRunsInAPollMayNotWaitForTheClient() {
+        Thread polling = Thread.currentThread();
+        CompletableFuture<Throwable> refusal = new CompletableFuture<>();
+        reader.onNews(() -> {
+            if (Thread.currentThread() == polling) {
+                refusal.complete(catchThrowable(reading.log()::bounds));
+            }
+        });
+        while (!refusal.isDone()) {
+            readOne();
+        }
+        assertThat(refusal.join()).isInstanceOf(IllegalStateException.class);
     }
 
     @Test

@@ -61,7 +61,7 @@ public final class NettyLoop implements Loop {
         io = new SocketLoop(baton, this::hasNoWork);
     }
 
-    /** Whether the caller runs this loop now. */
+    @Override
     public boolean isCurrent() {
         return baton.isWith(Thread.currentThread());
     }
