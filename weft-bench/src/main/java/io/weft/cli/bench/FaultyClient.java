@@ -67,8 +67,10 @@ final class FaultyClient {
             if (now != null
                     && System.nanoTime() < now.untilNs
                     && method.getName().equals("send")) {
-                List<ByteBuf> parts =
-                        Arrays.stream(arguments).map(ByteBuf.class::cast).toList();
+                List<ByteBuf> parts = Arrays.stream(arguments)
+                        .filter(ByteBuf.class::isInstance)
+                        .map(ByteBuf.class::cast)
+                        .toList();
                 if (parts.stream().anyMatch(part -> ByteBufUtil.indexOf(now.marker, part) >= 0)) {
                     parts.forEach(ByteBuf::release);
                     return null;
