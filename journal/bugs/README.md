@@ -18,6 +18,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
+| [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that becomes preferred under a heavy load is sent everything for a moment |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |

@@ -4,7 +4,7 @@
 | --- | --- | --- |
 | `admin reshard` returns early | Fixed | [The bug](../bugs/order-reshard-returns-early.md) |
 | A cancelled drain brings a moved shard back | Fixed | [The bug](../bugs/order-cancelled-drain-brings-moved-shard-back.md) |
-| A lost broker can stall a publisher for over 100 ms | Real, and not fixed | `FlowControlTest.aLostBrokerStallsNobodyFor100Ms` took 103 ms at 0bf8c530, and has passed since only because timing shifted. The peak came 200 ms after the broker was declared dead. Repair on nearly full links is the suspect |
+| A lost broker can stall a publisher for over 100 ms | Real, and not fixed | `FlowControlTest.aLostBrokerStallsNobodyFor100Ms` took 103 ms at 0bf8c530, and has passed since only because timing shifted. [The cause is known](../bugs/new-preferred-broker-is-flooded.md) |
 | A close has 2 s, its wait in the queue included | Fixed | [The bug](../bugs/order-queued-closes-leave-identities.md) |
 | A link to a shard is dropped before any late answer comes | Fixed | [The bug](../bugs/order-late-answers-never-arrive.md) |
 | `admin move` to a slow node waits unexplained | Fixed | [The bug](../bugs/order-move-to-slow-node-waits-unexplained.md) |
