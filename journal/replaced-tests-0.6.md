@@ -100,3 +100,9 @@ The old tests were right for 0.5, and are outdated: each needed a peer that is n
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
 | `TlsTransportTest.requestsForKeyUpdatesShareOneReply` | It counted all bytes from the node, which now include a sign of life for each tick that the run takes. It uses a service between nodes, which has none, with the same limits | Outdated: its bound had come to depend on the run's time. As strict: 1,000 requests still get at most 200 bytes, through the same `TlsHandler`. No test bounds the replies that go out with signs of life |
+
+## Rollbacks
+
+| Test | What was wrong, and what it asks now | Verdict |
+| --- | --- | --- |
+| `RecoveryInAnUpgradeTest.neitherGoesOnInTheNewHistory`, for a rollback | It rolled back within a second of the publishes, and relied on the one broker that keeps its disk having a copy. Writers avoided that broker after the restart, so no node knew more than the old disks, which is [a stated limit](../docs/guarantees.md). It now waits until that broker has heard of them | Not yet checked |

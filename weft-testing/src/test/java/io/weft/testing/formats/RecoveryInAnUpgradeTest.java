@@ -63,6 +63,10 @@ class RecoveryInAnUpgradeTest {
         assertThat(read(cluster, reader, forgotten.size())).isEqualTo(forgotten);
         List<SimMachine> clients = List.of(cluster.clientMachine("reader"), cluster.clientMachine("publisher"));
         clients.forEach(SimMachine::pause);
+        if (loss == Loss.ROLLBACK_OF_ALL_VOTERS) {
+            // Only the broker keeps its disk. If it has no copy of these batches, it needs a second to hear of them.
+            cluster.world().run(ofSeconds(2));
+        }
 
         lose(cluster, loss, old);
         assertThat(cluster.node(1).format()).as("the upgrade still waits").isEqualTo(5);
