@@ -46,8 +46,8 @@ The load is `bench/readers --busiest 3 'full readers=60 prime=10 retention=128Mi
 | Wake-ups a second for each reader: the loop's thread + the application's | 212 + 125, 211 + 120 | 37 + 162, 37 + 161, 37 + 159 |
 | Delivery p99, ms | 19, 28 | 21, 19, 21 |
 
-So wake-ups fall by 41%, and the cost by about a fifth. The aim was a third of 0.5's 3.5, and these runs miss it. With 96 members, on a machine whose load was near 80, one run of each
-gave 8.0 and 8.8, which shows nothing. The loan, the quiet timers and the saved copy were not measured apart. Frames of 64 KB were not copied before either.
+So wake-ups fall by 41%, and the cost by about a fifth. The aim was a third of 0.5's 3.5, and these runs miss it. With 96 members and small frames, clients cost 10.1 and 10.5 before, and 8.1 twice after. Their wake-ups
+fell from 28,000 a second to 17,000, and the delivery p99 was 73 and 122 ms against 110 and 106. An earlier pair, at a load near 80, gave 8.0 before and 8.8 after. The loan, the quiet timers and the saved copy were not measured apart. Frames of 64 KB were not copied before either.
 A server whose echoes are all quick is now judged without a comparison. That work was 2.3% of the members' profile.
 
 [A program with no library](alternatives/frame-roofline.c) gives the roofline on the same machine, in µs for each frame:
