@@ -1,5 +1,4 @@
 package io.weft.testing.group;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every member of the largest group is restarted in turn, under load. */
 class RollingRestartTest {
@@ -45,7 +45,9 @@ class RollingRestartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/new-member-waits-for-recent-entries.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/new-member-waits-for-recent-entries.md",
+            withExceptions = AssertionError.class)
     void noOtherKeyStalls() {
         assertThat(restartAll()).isLessThan(ofMillis(300));
     }
