@@ -60,6 +60,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [held-batches-keep-congestion](held-batches-keep-congestion.md) | After a burst, a quiet publisher waited for seconds at one flooded broker |
+| [hand-over-asks-twice-on-a-choked-link](hand-over-asks-twice-on-a-choked-link.md) | A leader with a choked link needed two requests to hand over |
 | [overtaken-repair-report](overtaken-repair-report.md) | A repaired copy whose report was lost was made twice, and passed for an original |
 | [outside-second-unit-of-certificate-ignored](outside-second-unit-of-certificate-ignored.md) | A node's certificate with a second `OU` was refused |
 | [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |

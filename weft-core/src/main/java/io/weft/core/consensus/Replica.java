@@ -47,6 +47,9 @@ final class Replica implements RaftInstance.Listener {
     private int leaderlessTerms;
     private @Nullable Identity copyingFrom;
 
+    /** A request to take over that came before the last entries. */
+    private @Nullable Envelope earlyTakeOver;
+
     Replica(RaftContext context, Image image, Identity self, @Nullable Identity votedFor, Owner owner) {
         this.context = context;
         this.owner = owner;
@@ -104,6 +107,9 @@ final class Replica implements RaftInstance.Listener {
             instance.receive(from, envelope.term(), body);
             if (body instanceof Append && from.equals(instance.leader())) {
                 onLeaderHeard(from);
+                retryTakeOver();
+            } else if (body instanceof TakeOver request && request.lastIndex() > instance.lastIndex()) {
+                earlyTakeOver = envelope;
             } else if (body instanceof Appended && leader != null) {
                 leader.onAppended();
             } else if (body instanceof Mismatch && leader != null) {
@@ -113,6 +119,18 @@ final class Replica implements RaftInstance.Listener {
             } else if (body instanceof AskVote) {
                 cancelEarlyStand();
             }
+        }
+    }
+
+    /**
+     * The leader's second request would wait in its link's queue again. The library checks the term and the log, as for any request
+     * that comes late.
+     */
+    private void retryTakeOver() {
+        Envelope request = earlyTakeOver;
+        earlyTakeOver = null;
+        if (request != null && request.term() == instance.term()) {
+            receive(request);
         }
     }
 
@@ -178,6 +196,7 @@ final class Replica implements RaftInstance.Listener {
     }
 
     private void stand() {
+        earlyTakeOver = null;
         cancelEarlyStand();
         ticksLeft = 2 + context.loop().random().nextInt(4);
         instance.preVote();

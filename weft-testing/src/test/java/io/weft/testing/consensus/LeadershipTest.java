@@ -49,6 +49,25 @@ class LeadershipTest {
         group.awaitHealth();
     }
 
+    /** At worst an acknowledgement is awaited, and the last entries follow. That crosses the link three times. */
+    @RepeatedTest(10)
+    void aSuccessorThatLacksEntriesNeedsNoSecondRequest(RepetitionInfo info) {
+        Group group = Group.running(info.getCurrentRepetition(), 3, 0);
+        Node old = group.leader();
+        Duration delay = Duration.ofMillis(30);
+        group.world.network().slow(old.machine, delay);
+        group.world.run(Duration.ofMillis(500 + group.world.random().nextInt(100)));
+        assertThat(group.leader()).isSameAs(old);
+
+        old.tell(consensus -> consensus.handOver(done -> {}));
+
+        group.world.runUntil(
+                "another leads",
+                delay.multipliedBy(3).plusMillis(20),
+                () -> group.leaders().stream().anyMatch(node -> node != old));
+        group.awaitHealth();
+    }
+
     @RepeatedTest(5)
     void twoFollowersOfABusyLogSyncSeldomAndStepInForSlowOnes(RepetitionInfo info) {
         Group group = Group.running(info.getCurrentRepetition(), 5, 0, 2048);
