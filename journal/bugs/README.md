@@ -291,6 +291,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [key-that-moved-back-returns](key-that-moved-back-returns.md) | A deleted key came back if partitions were added twice, and a floor hid the tombstone from in between |
 | [kinds-kept-reset-forgets-seen-topic](kinds-kept-reset-forgets-seen-topic.md) | After a reset to `kept:0`, a group that changed its topics missed later tombstones untold |
 | [late-pushes-fetched-too](late-pushes-fetched-too.md) | A reader on a starved link kept pushes that it also fetched |
+| [queued-pushes-fetched-too](queued-pushes-fetched-too.md) | A reader fetched what stood in the queue of its pushes |
 | [ledger-410-position-skips-kept-topic](ledger-410-position-skips-kept-topic.md) | After a plain trim, a 410's `position` skips what a kept topic has in the archive |
 | [ledger-repeat-gets-409-after-compaction-off](ledger-repeat-gets-409-after-compaction-off.md) | Once compaction is switched off, the repeat of a stored conditional POST gets 409 |
 | [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |

@@ -8,6 +8,6 @@
 
 **What failed.** Also counting the wait from a segment's last push: 11 of 24 seeds failed.
 
-**Test.** `StarvedClientTest`, unchanged. Seed 1 drains at 0.98, with 1.03 downloads. With `-Dweft.seeds=24` all drain at 0.94 or more, but seeds 11, 12, 15, 18, 21 and 23 still download 1.05 to 1.08 times, over the limit of 1.05, which is not traced. No answer is wrong.
+**Test.** `StarvedClientTest`, unchanged. Seed 1 drains at 0.98, with 1.03 downloads. With `-Dweft.seeds=24` all drain at 0.94 or more, but seeds 11, 12, 15, 18, 21 and 23 still download 1.05 to 1.08 times, over the limit of 1.05. [A later fix](queued-pushes-fetched-too.md) deals with that. No answer is wrong.
 
 **Cost.** A reader whose pushes are often too late fetches instead, until it keeps up again.

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * is fetched. But a broker pushes a segment in order, so a record beyond its last push is worth a short wait. If late pushes
  * were fetched as well, a busy broker would get more work, and be later still. So would the reader's own link if that is full.
  * The wait therefore doubles whenever a push beats the fetch that was to replace it, and halves when the fetch wins.
- * If much comes both ways even so, the pushes are to stop.
+ * If much comes both ways even so, the pushes are to stop. So they are when a long wait runs out although the segment's pushes
+ * flow. They then stand in a queue, and all that joins it would be fetched too.
  */
 final class PushedRecords {
     static final int MAX_AGE_TICKS = 20;
@@ -31,6 +32,8 @@ final class PushedRecords {
     private static final int DOUBLED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
     private static final int LEAST_WAIT_TICKS = 2;
+    /** Only pushes that have been late again and again earn such a wait. */
+    private static final int LONG_WAIT_TICKS = 4 * LEAST_WAIT_TICKS;
     /** A filtered reader of many brokers gets a push of each segment only now and then. */
     private static final int FRONTIER_TICKS = 2 * MAX_AGE_TICKS;
 
@@ -160,7 +163,7 @@ final class PushedRecords {
         }
     }
 
-    /** Returns whether pushing has lately cost much more than it brought. A few bytes that are never ordered do not count. */
+    /** Returns whether pushes queue, or have lately cost much more than they brought. A few bytes that are never ordered do not count. */
     synchronized boolean tick(boolean readerWaits) {
         ageingTicks += readerWaits ? 0 : 1;
         ticks++;
@@ -170,8 +173,10 @@ final class PushedRecords {
             waitTicks = Math.max(LEAST_WAIT_TICKS, waitTicks / 2);
         }
         pushesWon = 0;
+        boolean queued = false;
         for (Frontier frontier : frontiers.values()) {
             if (!frontier.waiters.isEmpty() && ticks - frontier.waiters.get(0).sinceTick >= waitTicks) {
+                queued |= waitTicks >= LONG_WAIT_TICKS && frontier.tick > frontier.waiters.get(0).sinceTick;
                 frontier.release(waiter -> true, false);
             }
         }
@@ -181,7 +186,9 @@ final class PushedRecords {
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
         doubledBytes -= doubledBytes / MAX_AGE_TICKS;
         long toleratedBytes = Math.min(limitBytes.getAsLong(), filtered ? FILTERED_TOLERANCE_BYTES : Long.MAX_VALUE);
-        return wastedBytes > (usedBytes + toleratedBytes) / 4 || doubledBytes > usedBytes / 8 + DOUBLED_TOLERANCE_BYTES;
+        return queued
+                || wastedBytes > (usedBytes + toleratedBytes) / 4
+                || doubledBytes > usedBytes / 8 + DOUBLED_TOLERANCE_BYTES;
     }
 
     /** No more pushes will come for now. It forgets what was wasted, and keeps the runs, which have crossed the link already. */
