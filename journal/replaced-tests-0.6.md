@@ -105,4 +105,36 @@ The old tests were right for 0.5, and are outdated: each needed a peer that is n
 
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
-| `RecoveryInAnUpgradeTest.neitherGoesOnInTheNewHistory`, for a rollback | It rolled back within a second of the publishes, and relied on the one broker that keeps its disk having a copy. Writers avoided that broker after the restart, so no node knew more than the old disks, which is [a stated limit](../docs/guarantees.md). It now waits until that broker has heard of them | Not yet checked |
+| `RecoveryInAnUpgradeTest.neitherGoesOnInTheNewHistory`, for a rollback | It rolled back within a second of the publishes, and relied on the one broker that keeps its disk having a copy. Writers avoided that broker after the restart, so no node knew more than the old disks, which is [a stated limit](../docs/guarantees.md). It now waits until that broker has heard of them | Wrong: nothing made that broker take a copy, and without one `SeenView` learns of messages only once a second. **Weaker:** the assertions stay, but `SeenView` now finds the rollback, so the test passes even if a fresh copy would not. It should keep a case with no wait, in which the broker is sure to have a copy. The limit is also wider than its words: these disks go back three restarts, and only the lost messages are under a second old |
+
+## Groups and transactions
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `RollingRestartTest.noOtherKeyStallsAndNoMessageComesTwice` | Two tests of the same run. `noMessageComesTwice` passes, and `noOtherKeyStalls` is expected to fail | The old one was right, and found [a fault that is still open](bugs/new-member-waits-for-recent-entries.md). The load, seed and limit are the same, and the first half is as strict. **Weaker until that is fixed:** a stall of seconds now counts the same as one of 300 ms |
+| `PinnedSegmentsTest`, three tests of freed space | No broker has a file of any pinned segment, where the stored bytes had to fall. A restore may keep the one with a committed message | Stricter: every one of over ten segments must go, and after a restore every pin |
+| `PinnedSegmentsTest.oneThatFillsTheDisksIsAbortedAndOthersGoOn` | Two tests. The largest transaction is aborted before any publish is refused. On full disks, what is stored can be committed or aborted | Outdated: a transaction can no longer fill the disks. Stricter on other writers, and the refusal must now come. **A little weaker** on what follows: neither publishes after the abort, or reads the whole log for aborted messages |
+
+## Late readers
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `LateReadersTest` | Four expected failures pass | Stricter. Nothing else has changed |
+| `CatchUpQueueTest.delayAppends` | The delay grows fourfold each second, where one interval in three was late | It had to change: readers no longer yield to a delay that recurs, so the queue would have had no shortage. As strict: the same assertions and times, and such growth stays above the margin over `UsualPeak`. Neither version asserts that the budget is low |
+| `BackgroundBudgetTest.aSingleStallIsNoNoiseAndNoiseIsForgotten` | The same stalls, on `UsualPeak`, with exact values | Its class was replaced. As strict for one stall and for two. **Weaker** on forgetting: noise lapsed after 5 s whatever happened, and now only after calm samples. None is taken while readers run at speed, so an old peak can last as long as they do |
+
+## Batches and feeds
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `BatchesTarget` | A selection is always intact, and says whether it corrected a checksum. It used to keep a wrong one | It had to change, since the splitter now corrects. Stricter: the checksums must be equal, and the answer exact |
+| `BatchFormatTest.aSelectionKeepsPlacesAndChecksumsAndNamesNoOtherTopic` | The same of a splitter that has been used before, and a bound on the size | Stricter. The empty selection is gone, since `write` takes at least one message |
+| `BodyCheckTest` | `LargeBodiesTest`: large batches keep their order, a bad one is refused, and the ring ends empty | Outdated, since its lock is gone. **Weaker:** both new tests pass if each lane expands its own batches, which is [the fault](bugs/publishing/body-check-outside-the-budget.md). Nothing checks that large ones take turns, or that small and plain ones do not wait |
+| `FeedServersTest` | One of five relays reads from the brokers, in the newest format. The case of format 3 is deleted | As strict. No relay serves in format 3 |
+| `SelectorTest` | The same three cases, on blocks | As strict: the same assertions |
+
+## The audit
+
+| Rule | What it asks now | Verdict |
+| --- | --- | --- |
+| `unconfirmed` | It leaves out named publishers over HTTP | Right: their open returns only a count, which `resume` checks. As strict for Java's publishers. The new `fence` rule for HTTP judges only a name's first process, since even a predecessor's open excuses a fence. `test_checker.py` has no case for either |
