@@ -146,8 +146,9 @@ final class Selector {
         return piece;
     }
 
+    /** Other loops read the same items, so it takes a view of its own. */
     private void requireIntact(ByteBuf items, int item) {
-        int crc = checksums.crc(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
+        int crc = checksums.crc(Records.view(items), item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
         if (crc != Chunks.batchCrc(items, item)) {
             throw new IllegalStateException("the batch at position " + Chunks.position(items, item)
                     + " has changed in this node's memory: test the machine");
