@@ -8,7 +8,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
-| [new-member-waits-for-recent-entries](new-member-waits-for-recent-entries.md) | A member that has just got slots can wait 300 ms for the newest entries |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -55,6 +54,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [new-member-waits-for-recent-entries](new-member-waits-for-recent-entries.md) | In the simulator, a member that had just got slots waited 300 ms for the newest entries |
 | [lent-loop-starves-and-deadlocks](lent-loop-starves-and-deadlocks.md) | A reader whose polls never waited got nothing, and a task in a poll could wait for itself |
 | [archived-oldest-shown-as-exact](archived-oldest-shown-as-exact.md) | A group was shown to wait at exactly a message of another topic |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |

@@ -1,16 +1,13 @@
-# A member that has just got slots can wait 300 ms for the newest entries
+# In the simulator, a member that had just got slots waited 300 ms for the newest entries
 
-**Open.** It costs time, and no message.
+**A fault of the test.** With the default settings it takes 40 ms.
 
-**How it showed.** `RollingRestartTest` restarts 256 members in turn, and allows other keys under 300 ms. It gave 280 when it was written, and then exactly 300. About ten of 3,500 messages take over 150 ms, all at members whose slots have just changed.
+**How it showed.** `RollingRestartTest` restarts 256 members in turn, and allows other keys under 300 ms. It gave 280 when it was written, and then exactly 300. The slow messages were all at members whose slots had just changed.
 
-**What is known.** The member in the worst case read directly. It passed 560 old positions in 5 ms, and then got nothing for 300 ms. No fetch of the run took over 60 ms, so it waited for entries.
-Most such waits end at the same point of each half second, in different clients. So an index server probably lacks the epochs between those that are stored and those that it follows, until a tick. That is not traced.
+**Cause.** The simulator gives index servers 32 KiB for recent epochs, to exercise the epoch log. That is less than half a second of this load, and the leader stores a block only that often.
+So a reader that was behind found the next epochs in neither place, until the next block. The default of 16 MiB holds 32 full blocks. A cache that is set as small costs the same wait on real nodes.
 
-| Try | Result |
-| --- | --- |
-| No member subscribes | 200 ms, with the same waits |
-| A heartbeat at once after a release | 240 ms, with the same waits. It only moved the timing, so it was not kept |
-| A head never keeps a demand at a paced gathering | No change |
+**Wrong guesses.** Each kept the same waits: that the heads caused it (200 ms with no subscriptions), the heartbeat after a release (240), and the pacing of fetches (none took over 60 ms).
+We first marked the test as expected to fail. A second reader objected, and that sent us to the cause.
 
-**Test.** `RollingRestartTest.noOtherKeyStalls` is expected to fail. Its limit is unchanged.
+**Test.** It now uses the default cache, with its limit, load and seed unchanged.
