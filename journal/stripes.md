@@ -54,6 +54,34 @@ That is also why advice stays. The first design had heads send a lone reader awa
 **Wrong guesses.** A gathering that was far behind first learned so only at its next heartbeat, and had 100 ms of unpaced fetches. `OverloadedReadersTest` caught that.
 The first measurement of groups that share keys was made before they had equal ranges, so nothing was shared: 5.3 + 7.1 CPU s/GB at 50,000/s, and a collapse at 150,000.
 
+## The result
+
+`bench/readers 'full prime=8' 'members rate=50000 prime=8'`, three runs of each release in turn, on 32 cores with JDK 25. The new code is 3a722a45, with [the lent loop](cost-of-a-frame.md) and [lanes](one-loop-for-a-lane.md). No run had a violation.
+Cost is CPU seconds for a delivered GB, as servers + clients. **The host was short of processors,** and more so in 0.5's runs: they waited 244 to 1,078 CPU seconds for it, against 23 to 229. That overstates the gain in latency.
+
+| Load | 0.5: cost | Delivery p99, ms | Stripes: cost | p99 | Ratio of costs |
+| --- | --- | --- | --- | --- | --- |
+| 300 groups of everything, 8,000/s | 2.4 + 2.9, 2.4 + 3.4, 2.5 + 3.5 | 669, 541, 214 | 1.7 + 1.8, 1.7 + 1.8, 1.6 + 1.8 | 23, 36, 23 | 0.61 |
+| 30 groups of 16, 50,000/s | 7.4 + 5.0, 16.4 + 10.8, 6.7 + 5.4 | 5,726, 15,524, 6,025 | 4.6 + 5.1, 4.3 + 5.0, 4.3 + 4.7 | 34, 198, 18 | 0.75 |
+
+**Both miss the target of 0.35.** Groups that share keys no longer collapse at 50,000/s. One earlier run carried 100,000/s for 2.7 + 3.7, at a p99 of 135 ms on a nearly full machine.
+
+These are single runs of each, on a quiet host.
+
+| Load | 0.5: cost | Stripes | Also | Target |
+| --- | --- | --- | --- | --- |
+| `by-topic`, 200,000/s | 12.4 | 11.6 | A p99 of 42 and 37 ms | Missed |
+| `many-topics` | 42.0 | 52.4 | 1.22 and 2.02 bytes are sent for each one delivered | **Missed, and worse than 0.5** |
+| `compressed` | 3.7 | 1.9 | 0.97 of the bytes. The median rose from 2.5 to 4.8 ms | Met |
+| `one`, 200,000/s | 3.4 | 2.1 | The median is 0.2 ms lower | Met |
+| `late` | | | They gain 4.6 s a second. The others' p99s rise 1.63 and 1.53 times | Missed, narrowly |
+
+Each byte of `many-topics` crosses two links, so its heads share next to nothing. Heads are ranked by a filter's first topic, and its groups name different ones. Ranking by slots alone where a filter names many topics should mend that, and has not been tried.
+
+**Frames are what is left.** In a profile of that run, a third of the sending loops' time was the kernel waking readers, and no step of selecting took a tenth. A frame cost a server about 60 µs, whether it had 19 or 48 KB.
+The prototype was measured on another machine, where 0.5 cost half as much, so its 0.35 is not comparable. It has not been run beside this design.
+The next things to try are a longer rest between blocks, and one loop for each filter, which would select once where four loops do now.
+
 ## What it costs
 
 A head is one more crossing of a link, and its rest adds up to 6 ms. A slow broker holds up all of a stripe's topics. One hot slot cannot be split.
