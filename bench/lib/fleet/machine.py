@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -21,6 +22,7 @@ from .board import Link, sleep_until
 from .plan import places
 
 DRAIN_S = 10
+KEYS = 1_000_000
 LOG_BYTES = 200_000
 
 
@@ -39,6 +41,7 @@ class Machine(Servers):
     def run(self):
         plan = self.plan = self.options
         self.link = Link(plan)
+        os.environ.update(plan.credentials())
         self.places = {socket.gethostbyname(plan.hosts[place]): place for place in plan.everyone}
         if not (start := self.probe()):
             return
@@ -79,10 +82,10 @@ class Server(Machine):
     def begin(self, cluster_id):
         plan = self.plan
         os.environ["WEFT_JAVA_OPTS"] = f"{os.environ.get('WEFT_JAVA_OPTS', '')} {plan.jvm}".strip()
-        config = self.write("node.conf", {
+        config = self.config = self.write("node.conf", {
             "cluster.id": cluster_id, "node.id": plan.node_id(plan.index), "machine": f"machine-{plan.index}",
             "listen": f"{plan.listen}:{plan.port_of(plan.index)}", "advertise": plan.address(plan.index),
-            "seeds": plan.seeds, "roles": plan.roles_of(plan.index), "insecure": "true", "faults": plan.faults,
+            "seeds": plan.seeds, "roles": plan.roles_of(plan.index), "faults": plan.faults, **self.security(),
             "retention.bytes": plan.retention, **self.own_settings("rack")})
         if plan.index in plan.roots:
             self.finish([plan.weft.resolve(), "init", "--config", config])
@@ -92,20 +95,31 @@ class Server(Machine):
             time.sleep(0.3)
         self.link.hand_in("ready", ready)
 
+    def security(self) -> dict[str, object]:
+        if not self.plan.secure:
+            return {"insecure": "true"}
+        file = self.plan.secure.resolve() / f"node-{self.plan.index + 1}.conf"
+        return {key: file.with_name(value) if key.startswith("tls.") else value
+                for key, value in re.findall(r"(?m)^(tls\.\w+|first\.token\.hash) = (.+)", file.read_text())}
+
     def own_settings(self, rack_key):
         rack = self.plan.racks.get(self.plan.index)
         return {**({} if rack is None else {rack_key: f"rack-{rack}"}), **dict(each.split("=", 1) for each in self.plan.set)}
 
     def page(self, name):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        url = f"http://{self.plan.address(self.plan.index)}/{name}"
+        secure = self.plan.secure
+        trust = ssl.create_default_context(cafile=secure / "ca.pem") if secure else None
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
+        if secure:
+            direct.addheaders = [("Authorization", f"Bearer {(secure / 'admin.token').read_text().strip()}")]
+        url = f"{'https' if secure else 'http'}://{self.plan.address(self.plan.index)}/{name}"
         with contextlib.suppress(OSError, http.client.HTTPException), direct.open(url, timeout=3) as page:
             return page.read().decode()
 
     def waits(self) -> Counter[str]:
-        """The sums and counts of the node's timers."""
+        """The sums, counts and buckets of the node's timers."""
         page = "" if self.plan.is_kafka else self.page("metrics") or ""
-        return Counter({name: float(value) for name, value in re.findall(r"(?m)^weft_(\w+_seconds_(?:sum|count)\S*) (\S+)", page)})
+        return Counter({name: float(value) for name, value in re.findall(r"(?m)^weft_(\w+_seconds_(?:sum|count|bucket)\S*) (\S+)", page)})
 
     def take_steps(self):
         for number in range(len(self.plan.steps)):
@@ -120,14 +134,23 @@ class Server(Machine):
             self.link.hand_in_bytes("metrics", gzip.compress(self.labelled(re.sub(r"(?m)^#.*\n", "", self.page("metrics") or ""))))
 
     def inject_faults(self, start):
-        plan, node = self.plan, self.processes[0]
+        plan = self.plan
         for number, fault in enumerate(plan.fault):
             if fault.victims.isalpha():
                 may_be = plan.index in (plan.roots if fault.victims == "leader" else plan.sequencers)
                 is_victim = may_be and self.link.wait_for(f"victim-{number}") == plan.node_id(plan.index)
             else:
                 is_victim = plan.index in places(fault.victims)
-            if is_victim:
+            node = self.processes[0]
+            if is_victim and fault.action == "restart":
+                turn = 0 if fault.victims.isalpha() else places(fault.victims).index(plan.index)
+                sleep_until(start + fault.second + turn * plan.pause)
+                probes.background(self.link.hand_in, f"fault-{number}", time.time() - start)
+                node.terminate()
+                node.wait()
+                self.spawn([cluster.WEFT, "node", "--config", self.config])
+                self.processes.remove(node)
+            elif is_victim:
                 sleep_until(start + fault.second)
                 self.killed |= fault.action == "kill"
                 node.send_signal(signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
@@ -160,6 +183,8 @@ class Client(Machine):
         command = [*self.launcher(), plan.workload.resolve(), "--json", "--quiet", "--in-step", "--seed", plan.index,
                    "--rates", rates, "--warmup", plan.warmup, "--drain", DRAIN_S, "--history", "history",
                    *self.publishers(), *self.readers(), *plan.bench_flags]
+        if plan.index in plan.racks and not plan.is_kafka:
+            command += ["--rack", f"rack-{plan.racks[plan.index]}"]
         self.link.wait_for("formed")
         with self.log.open("a") as log:
             self.processes.append(subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
@@ -194,14 +219,18 @@ class Client(Machine):
 
     def readers(self):
         """Groups that want the same bytes have a client each, or those would cross the links only once."""
-        plan, topics = self.plan, self.share(self.plan.topics)
+        plan, topics = self.plan, 1 if self.plan.clients_of_topic > 1 else self.share(self.plan.topics)
         groups = topics * plan.fan_out
         if plan.is_kafka:
             return ["--topics", 1, "--read-topics", 0, "--first-topic", plan.index, "--readers", min(topics, 1) * plan.fan_out,
                     "--read", "shared", "--members", max(1, min(topics, len(plan.brokers)))]
-        flags = ["--readers", groups, "--read", "group"]
-        if groups and (plan.fan_out > 1 or plan.each_reads == "all"):
-            flags += ["--reader-clients", groups]
+        flags = ["--readers", groups, "--read", "shared" if plan.members else "group"]
+        if plan.members:
+            flags += ["--members", plan.members, "--keys", KEYS]
+        if plan.clients_of_topic > 1:
+            flags += ["--group", f"topic-{self.before(plan.topics)}"]
+        if groups and (plan.fan_out > 1 or plan.each_reads == "all" or plan.members):
+            flags += ["--reader-clients", groups * max(1, plan.members)]
         if plan.each_reads == "topic" and groups:
             flags += ["--topics", topics, "--read-topics", 1, "--first-topic", self.before(plan.topics)]
         return flags

@@ -18,7 +18,7 @@ def places(text):
 
 def fault(text):
     second, action, victims = text.split(":")
-    if action not in ("kill", "pause") or victims not in ("leader", "owner") and not places(victims):
+    if action not in ("kill", "pause", "restart") or victims not in ("leader", "owner") and not places(victims):
         raise ValueError(text)
     return Fault(int(second), action, victims)
 
@@ -46,14 +46,16 @@ def parse(description):
     add("--groups", type=int, default=300, help="in all (300)")
     add("--each-reads", choices=["topic", "all"], default="topic", help="a topic for each group, or the whole log")
     add("--fan-out", type=int, default=1, metavar="N", help="groups that read each such topic (1)")
+    add("--members", type=int, default=0, metavar="N", help="groups share the keys, with so many members at each of their clients")
+    add("--secure", type=cluster.Path, metavar="DIR", help="TLS and a token, from `weft init --nodes` with each of --hosts in order")
     add("--rates", required=True, metavar="RATE[:SECONDS],...",
         help="messages a second in all, and 0 for the peak. The first also warms up. A run without faults ends early at"
              " a later one of which under 90%% gets through")
     add("--seconds", type=int, default=12, help="of a rate that names none (12)")
     add("--warmup", type=int, default=3, help="seconds before each (3)")
-    add("--fault", type=fault, action="append", default=[], metavar="SECOND:kill|pause:leader|owner|PLACES",
-        help="during the last rate. A killed node stays down")
-    add("--pause", type=float, default=5, help="how many seconds a pause lasts (5)")
+    add("--fault", type=fault, action="append", default=[], metavar="SECOND:kill|pause|restart:leader|owner|PLACES",
+        help="during the last rate. A killed node stays down. Places restart in turn, with this checkout in place of --weft")
+    add("--pause", type=float, default=5, help="how many seconds a pause lasts, or lie between restarts (5)")
     add("--probe", type=int, default=4, help="seconds for which the links are measured. 0 also skips the disks (4)")
     add("--links", type=float, default=0, help="the MB/s of all brokers' links together, if that is known without measuring")
     add("--bound", type=float, default=60, help="the ack p99, in ms, within which the highest rate is reported (60)")
@@ -66,8 +68,10 @@ def parse(description):
         parser.error("places must lie among --hosts and above 0, and a client needs a place of its own")
     if plan.fan_out < 1 or plan.groups % plan.fan_out:
         parser.error("--groups must be a multiple of --fan-out")
-    if plan.each_reads == "topic" and not 1 <= plan.topics / len(plan.clients) <= 64 and plan.groups:
-        parser.error("a client can have 1 to 64 topics, each with --fan-out groups")
+    if plan.each_reads == "topic" and plan.topics > 64 * len(plan.clients):
+        parser.error("a client can have up to 64 topics, each with --fan-out groups")
+    if plan.clients_of_topic > 1 and (len(plan.clients) % plan.topics or not plan.members):
+        parser.error("several clients can share a topic only with --members, and equally many for each")
     if any(each.second >= plan.steps[-1].seconds or plan.is_kafka and each.victims.isalpha() for each in plan.fault):
         parser.error("a fault must fall within the last rate's seconds, and on Kafka it must name places")
     return plan
@@ -81,6 +85,7 @@ class Plan(argparse.Namespace):
         self.bench_flags = bench_flags
         self.is_kafka = self.system != "weft"
         self.topics = self.groups // max(1, self.fan_out)
+        self.clients_of_topic = -(-len(self.clients) // self.topics) if self.topics and self.each_reads == "topic" else 1
         self.logs = self.out / self.name
         self.fault.sort()
         self.steps = [Step(*map(int, f"{text}:{self.seconds}".split(":")[:2])) for text in self.rates.split(",")]
@@ -90,6 +95,12 @@ class Plan(argparse.Namespace):
         self.everyone = sorted(self.servers + self.clients)
         self.seeds = ",".join(map(self.address, self.roots))
         self.racks = {place: number for number, rack in enumerate(self.rack) for place in rack}
+
+    def credentials(self) -> dict[str, str]:
+        """The environment of a client."""
+        if not self.secure:
+            return {}
+        return {"WEFT_CA_FILE": str(self.secure.resolve() / "ca.pem"), "WEFT_TOKEN_FILE": str(self.secure.resolve() / "admin.token")}
 
     def roles_of(self, place):
         return ",".join(role for role in (*ROLES, "client") if place in getattr(self, f"{role}s"))

@@ -146,10 +146,11 @@ class Usage:
         self.plan = plan
         self.time = time.time()
         self.ticks = [int(each) for each in Path("/proc/stat").read_text().split()[1:9]]
-        self.threads, self.written = {}, 0
+        self.threads, self.written, self.disk_ms = {}, 0, 0
         with contextlib.suppress(OSError):
             device = folder.stat().st_dev
-            self.written = 512 * int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6])
+            disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+            self.written, self.disk_ms = 512 * int(disk[6]), int(disk[9])
         with contextlib.suppress(OSError):
             for task in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(OSError):
@@ -181,4 +182,5 @@ class Usage:
                 "in_mb_s": from_racks.total(), "out_mb_s": (now.sent - self.sent).total() / seconds / 1e6,
                 "disk_mb_s": (now.written - self.written) / seconds / 1e6, "from_racks": from_racks,
                 "packets": packets, "filled": filled, "resent": (now.resent - self.resent).total() / seconds,
-                "stolen": 100 * ticks[7] / sum(ticks)}
+                "stolen": 100 * ticks[7] / sum(ticks), "own": 100 * cores.total() / (os.cpu_count() or 1),
+                "disk_busy": (now.disk_ms - self.disk_ms) / seconds / 10}

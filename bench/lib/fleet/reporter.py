@@ -7,7 +7,7 @@ import sys
 import time
 
 from .. import cluster
-from . import summary
+from . import phases, summary
 from .board import Board, sleep_until
 
 # Seconds. Machines that are cut off or without power cost the short wait in each step.
@@ -54,7 +54,8 @@ class Reporter:
 
     def weft(self, *words):
         done = subprocess.run([cluster.WEFT, *map(str, words)], stdout=subprocess.PIPE, text=True,
-                              env={**os.environ, "WEFT_JAVA_OPTS": "-XX:MaxRAMPercentage=80 -XX:MaxGCPauseMillis=500"})
+                              env={**os.environ, **self.plan.credentials(),
+                                   "WEFT_JAVA_OPTS": "-XX:MaxRAMPercentage=80 -XX:MaxGCPauseMillis=500"})
         return json.loads(done.stdout or "null")
 
     def run(self):
@@ -114,7 +115,8 @@ class Reporter:
         self.complain("clients with messages left over", [place for place, each in results.items() if summary.left_over(each)])
         struck = [self.board.values(f"fault-{turn}", [], 0) for turn in range(len(faults))]
         self.complain("faults that struck nobody, by second", [fault.second for fault, hit in zip(faults, struck) if not hit])
-        self.say(*summary.step(plan, step, result, usage), *summary.stalls(step, result, faults, struck),
+        self.say(*summary.step(plan, step, result, usage), *phases.table(plan, self.probed, results, usage),
+                 *summary.stalls(step, result, faults, struck),
                  "  each client's ack p99: " + " ".join(f"{results[place]['ack_ms']['p99']:.0f}" for place in sorted(results)))
         return number == 0 or plan.fault or summary.rate(plan, result) >= LEAST_SHARE * step.rate
 

@@ -77,10 +77,6 @@ def step(plan, step, result, usage):
         packets, filled = (sum((Counter(each[key]) for each in group.values()), Counter()) for key in ("packets", "filled"))
         yield "    mean packets/s (with data) to " + ", ".join(
             f"{peer} {count / len(group):,.0f} ({filled[peer] / len(group):,.0f})" for peer, count in packets.most_common())
-    waits = sum((Counter(each["waits"]) for each in usage.values()), Counter())
-    yield "  mean ms: " + ", ".join(f"{re.sub('_seconds_sum|[a-z]+=', '', name)} {1e3 * total / count:.1f} x {count / step.seconds:,.0f}/s"
-                                    for name, total in sorted(waits.items())
-                                    if "_sum" in name and (count := waits[name.replace("_sum", "_count")]))
     if plan.rack:
         crossing = Counter()
         for place, each in usage.items():
@@ -92,7 +88,7 @@ def step(plan, step, result, usage):
 
 def stalls(step, result, faults, struck):
     """What each fault cost, and any other disturbance, such as a fault from outside. A second's p99 is its worst client's."""
-    empty = {"acked": 0, "ack_p99_ms": 0, "ack_max_ms": 0, "delivery_max_ms": 0}
+    empty = {"acked": 0, "ack_p99_ms": 0, "ack_max_ms": 0, "delivery_p99_ms": 0, "delivery_max_ms": 0}
     seconds = defaultdict(lambda: empty, {each["second"]: each for each in result["timeline"]})
     last = max(step.seconds, *seconds)
     calm = range(max(1, faults[0].second) if faults else step.seconds)
@@ -118,6 +114,10 @@ def stalls(step, result, faults, struck):
                + (" NOT back to normal" if normal >= min(end, step.seconds) else f" normal after {normal - fault.second} s"))
     if step.seconds > 30:
         yield f"  a usual second has an ack p99 of {usual['ack_p99_ms']:.0f} ms and a slowest delivery of {usual['delivery_max_ms']:.0f} ms"
+        for key in "ack_p99_ms", "delivery_p99_ms":
+            yield f"  {key} of each minute's usual second: " + " ".join(
+                f"{median(seconds[second][key] for second in range(first, min(first + 60, step.seconds))):.0f}"
+                for first in range(0, step.seconds, 60))
         worst = sorted(spells, key=lambda spell: -max(seconds[second]["ack_max_ms"] + seconds[second]["delivery_max_ms"]
                                                       for second in range(*spell)))
         for first, end in sorted(worst[:12]):
