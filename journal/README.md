@@ -39,6 +39,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
 | [How does a running cluster change its f?](changing-f.md) | Copies follow the wanted f at once. The promise rises last and falls first |
 | [When must copies be in two racks?](two-racks.md) | Whenever two racks count, hedges included |
+| [How few bytes need cross zones?](publishers-zones.md) | Publishers keep to their rack's brokers, and overflow to the others |
 
 ## Storage
 

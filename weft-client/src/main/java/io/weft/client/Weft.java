@@ -130,6 +130,7 @@ public final class Weft implements AutoCloseable {
     }
 
     Weft inRack(String rack) {
+        contexts.forEach(context -> context.setRack(rack));
         readLoops.forEach(loop -> loop.locate(rack, ""));
         return this;
     }

@@ -67,7 +67,7 @@ public final class WeftBuilder {
         return this;
     }
 
-    /** Names the zone that it runs in, as the nodes' {@code rack} does. Its readers then take copies and servers there, where they can. */
+    /** Names the zone that it runs in, as the nodes' {@code rack} does. Its publishers and readers then use the servers there, where they can. */
     public WeftBuilder rack(String name) {
         this.rack = name.strip();
         return this;

@@ -10,8 +10,11 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +38,8 @@ public final class ClientContext {
     private final FrontCalls calls;
     private final FrontCalls lagCalls;
     private final List<Runnable> listeners = new ArrayList<>();
-    private volatile Topology topology = new Topology(-1, List.of(), 0);
+    private volatile Topology topology = new Topology(-1, List.of(), 0, List.of());
+    private volatile String rack = "";
     private Loop.@Nullable Timer watch;
     private boolean closed;
     private boolean refreshing;
@@ -61,6 +65,21 @@ public final class ClientContext {
     /** The address of the node that this client is a part of, or empty. */
     public String ownNode() {
         return ownNode;
+    }
+
+    /** Says which rack it runs in, before it is used. Any thread may call it. */
+    public void setRack(String name) {
+        rack = name;
+    }
+
+    /** Whether a server of the topology is known to be in this client's rack, which for a part of a node is that node's. */
+    public Predicate<Describe.Server> sharesRack() {
+        Map<String, String> racks = new HashMap<>();
+        for (int i = 0; i < topology.racks().size(); i++) {
+            racks.put(topology.servers().get(i).address(), topology.racks().get(i));
+        }
+        String own = racks.getOrDefault(ownNode, rack);
+        return server -> !own.isEmpty() && own.equals(racks.get(server.address()));
     }
 
     /** The servers as last described. There are none before the first {@link #refresh} has ended. */
@@ -189,7 +208,8 @@ public final class ClientContext {
             calls.tryAnotherNode();
             return topology;
         }
-        boolean changed = !described.servers().equals(topology.servers());
+        boolean changed = !described.servers().equals(topology.servers())
+                || !described.racks().equals(topology.racks());
         topology = described;
         watchServers();
         if (disputed && !changed) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *       so overflow must leave the neighbourhood.
  * </ol>
  *
+ * <p>Bytes that leave a rack may cost money. So if the client's rack has brokers, the first four places are among those, and only every
+ * second far broker is elsewhere until the rack has no more.
+ *
  * <p>A batch that overtakes an earlier one is held, which costs about as much again as a small batch itself. So on a
  * crowded link, a publisher with batches on their way stays for a run of {@link #RUN_BYTES} before it chooses again.
  * A run also ends after {@link #RUN_NS}, or a slow publisher would stay with a crowded broker for seconds.
@@ -38,6 +41,7 @@ final class BrokerChooser {
     private final Neighbourhood neighbourhood = new Neighbourhood();
     private final int leastSpread;
     private final boolean ownConnections;
+    private @Nullable Neighbourhood elsewhere;
     private @Nullable Link current;
     private long runBytes;
     private long runEndsNs;
@@ -55,8 +59,8 @@ final class BrokerChooser {
 
     /** Connects to a publisher's first few brokers. */
     void connect(long publisher, long nowNs) {
-        int count = links.count();
-        for (int rank = 0; rank < Math.min(count, leastSpread); rank++) {
+        int own = own(Math.min(links.count(), leastSpread));
+        for (int rank = 0; rank < own; rank++) {
             links.want(brokerAt(publisher, rank), nowNs);
         }
     }
@@ -80,11 +84,12 @@ final class BrokerChooser {
     Link another(long publisher, InFlight inFlight, CreditRequests requests, boolean mayGoFar, long nowNs) {
         int count = links.count();
         int spread = spread(inFlight, count);
+        int own = own(spread);
         Link local = local(nowNs);
         boolean asksAny = local == null || !requests.isAt(local);
-        for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
-            int index = i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i);
-            if (i >= spread && !isWorthDialling(index)) {
+        for (int i = 0; i < Math.min(count, mayGoFar ? spread + FAR_FOR_OVERFLOW : own); i++) {
+            int index = i < own ? brokerAt(publisher, i) : farBrokerAt(publisher, i, own);
+            if (i >= own && !isWorthDialling(index)) {
                 continue;
             }
             Link link = links.want(index, nowNs);
@@ -111,6 +116,11 @@ final class BrokerChooser {
         return (int) Math.min(count, leastSpread + needed);
     }
 
+    /** How much of a spread its rack has brokers for. The rest is used only for overflow. */
+    private int own(int spread) {
+        return Math.min(spread, brokers.ring().brokers().size());
+    }
+
     private @Nullable Link cheapest(long publisher, Batch batch, long nowNs) {
         Link link = brokers.local < 0 ? gathering(publisher, batch, nowNs) : null;
         link = link == null && brokers.underused ? preferred(publisher, nowNs) : link;
@@ -118,7 +128,7 @@ final class BrokerChooser {
     }
 
     private @Nullable Link gathering(long publisher, Batch batch, long nowNs) {
-        int count = links.count();
+        int count = own(links.count());
         int ranks = ownConnections ? 0 : Math.min(Neighbourhood.SIZE, count);
         for (int rank = -1; rank < ranks; rank++) {
             Link link = rank < 0 ? current : links.peek(brokerAt(publisher, rank));
@@ -130,7 +140,7 @@ final class BrokerChooser {
     }
 
     private @Nullable Link preferred(long publisher, long nowNs) {
-        int count = links.count();
+        int count = own(links.count());
         int newcomer = brokers.drawNewcomer(nowNs);
         if (newcomer >= 0 && newcomer < count && isGood(links.want(newcomer, nowNs), nowNs)) {
             return links.want(newcomer, nowNs);
@@ -167,6 +177,7 @@ final class BrokerChooser {
             long publisher, InFlight inFlight, Batch batch, Batch.@Nullable Carrier avoid, long nowNs) {
         int count = links.count();
         int spread = spread(inFlight, count);
+        int own = own(spread);
         int limit = Math.min(count, spread + MOST_FAR);
         Link drawn = null;
         double chances = 0;
@@ -175,11 +186,14 @@ final class BrokerChooser {
         boolean overloaded = true;
         for (int i = 0, standIns = 0; i < limit; i++) {
             // With its own connections it goes far only after a wait, since each broker costs it one more.
-            boolean overflows = !ownConnections && overloaded && (drawn != null || best != null);
-            if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
+            // But one rack can have more than its share for good, and all would wait there.
+            boolean overflows = (!ownConnections || brokers.ring().brokers().size() < count)
+                    && overloaded
+                    && (drawn != null || best != null);
+            if (i >= standIns + (overflows ? spread + FAR_FOR_OVERFLOW : own)) {
                 break;
             }
-            int index = i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i);
+            int index = i < own ? brokerAt(publisher, i) : farBrokerAt(publisher, i, own);
             Link link = links.want(index, nowNs);
             State state = link.isDown() ? State.DOWN : link.health().state(nowNs);
             if (link == avoid || state != State.HEALTHY) {
@@ -219,7 +233,17 @@ final class BrokerChooser {
         return neighbourhood.brokerAt(brokers.ring(), publisher, rank);
     }
 
-    private int farBrokerAt(long publisher, int rank) {
-        return neighbourhood.farBrokerAt(brokers.ring(), publisher, rank);
+    /** The ranks after its own go to its rack and to the others in turn, while both have brokers left. */
+    private int farBrokerAt(long publisher, int rank, int own) {
+        int near = brokers.ring().brokers().size();
+        int others = brokers.otherRacks().brokers().size();
+        int inTurn = 2 * Math.min(near - own, others);
+        int far = rank - own;
+        int before = far < inTurn ? far / 2 : far - inTurn / 2;
+        if (far < inTurn ? far % 2 == 0 : near - own > others) {
+            return neighbourhood.farBrokerAt(brokers.ring(), publisher, own + before);
+        }
+        elsewhere = elsewhere == null ? new Neighbourhood() : elsewhere;
+        return near + elsewhere.farBrokerAt(brokers.otherRacks(), publisher, before);
     }
 }

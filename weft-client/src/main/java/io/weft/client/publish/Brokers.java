@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,7 @@ final class Brokers {
 
     private List<String> addresses = List.of();
     private BrokerRing ring = BrokerRing.EMPTY;
+    private BrokerRing otherRacks = BrokerRing.EMPTY;
 
     /** The ids of all brokers that it has heard of. */
     private final Set<Integer> met = new HashSet<>();
@@ -84,13 +87,18 @@ final class Brokers {
         this.windows = new UploadWindow.Shared(loop, latency);
     }
 
-    /** The same list until the brokers change. */
+    /** Those of {@link #ring}, and then those of {@link #otherRacks}. It is the same list until the brokers change. */
     List<String> addresses() {
         return addresses;
     }
 
+    /** The brokers in this client's rack, or all if it has none there. */
     BrokerRing ring() {
         return ring;
+    }
+
+    BrokerRing otherRacks() {
+        return otherRacks;
     }
 
     RemoteBroker at(String address) {
@@ -125,7 +133,7 @@ final class Brokers {
         if (newcomers.isEmpty() || addresses.isEmpty() || nowNs - newcomersNs > WELCOME_NS) {
             return -1;
         }
-        int index = loop.random().nextInt(addresses.size());
+        int index = loop.random().nextInt(ring.brokers().size());
         return newcomers.contains(addresses.get(index)) ? index : -1;
     }
 
@@ -145,8 +153,7 @@ final class Brokers {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         Set<String> before = Set.copyOf(addresses);
-        ring = ring.with(servers.stream().map(Server::address).toList());
-        addresses = ring.brokers();
+        layOut(servers);
         local = addresses.indexOf(context.ownNode());
         boolean isFirst = met.isEmpty();
         List<String> added = new ArrayList<>();
@@ -162,6 +169,17 @@ final class Brokers {
             newcomersNs = loop.nowNs();
         }
         digest = BrokerOutcomes.digest(servers.stream().mapToInt(Server::id));
+    }
+
+    private void layOut(List<Server> servers) {
+        Predicate<Server> sharesRack = context.sharesRack();
+        Predicate<Server> isNear = servers.stream().anyMatch(sharesRack) ? sharesRack : server -> true;
+        ring = ring.with(servers.stream().filter(isNear).map(Server::address).toList());
+        otherRacks = otherRacks.with(
+                servers.stream().filter(isNear.negate()).map(Server::address).toList());
+        List<String> all = Stream.concat(ring.brokers().stream(), otherRacks.brokers().stream())
+                .toList();
+        addresses = all.equals(addresses) ? addresses : all;
     }
 
     void onSend(boolean again, int bytes, long nowNs) {

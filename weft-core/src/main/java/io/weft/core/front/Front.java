@@ -41,6 +41,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +60,7 @@ public final class Front implements FrontRoutes {
     private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
     private CutOffListeners cutOff = CutOffListeners.in(ClusterView.EMPTY);
     private List<Describe.Server> servers = List.of();
+    private List<String> racks = List.of();
 
     public Front(Host host, NodeAgent agent) {
         this.host = host;
@@ -194,8 +196,13 @@ public final class Front implements FrontRoutes {
                             member.has(Role.RELAY) && isOffered.test(member),
                             servesKafka.test(member) ? member.kafkaAddress() : ""))
                     .toList();
+            List<String> each = servers.stream()
+                    .map(server -> described.get(server.id()))
+                    .map(member -> Objects.requireNonNull(member).rack())
+                    .toList();
+            racks = each.stream().distinct().count() > 1 ? each : List.of();
         }
-        return new Describe.Topology(view.version(), servers, view.format());
+        return new Describe.Topology(view.version(), servers, view.format(), racks);
     }
 
     /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */

@@ -59,7 +59,7 @@ public final class ServerOptions {
             names = "--rack",
             paramLabel = "NAME",
             defaultValue = "${env:WEFT_RACK:-}",
-            description = "The zone that it runs in, whose copies it then reads. Default: WEFT_RACK.")
+            description = "The zone that it runs in, whose servers it then prefers. Default: WEFT_RACK.")
     private String rack = "";
 
     /** The addresses, with commas between them. */

@@ -162,7 +162,11 @@ public final class SimCluster {
 
     /** A client on a machine of its own. Use only its calls that do not block. */
     public Weft client(String name) {
-        return Weft.on(List.of(clientMachine(name).newLoop()), addresses());
+        return client(name, "");
+    }
+
+    public Weft client(String name, String rack) {
+        return Weft.on(List.of(clientMachine(name).newLoop()), addresses(), rack);
     }
 
     public SimMachine clientMachine(String name) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +42,9 @@ final class Fleet {
     final List<Sender> senders = new ArrayList<>();
     final List<Weft> clients = new ArrayList<>();
     int trimmedReaders;
+    /** What each client that connects says its rack is. */
+    IntFunction<String> rackOfClient = client -> "";
+
     private final LongArrayList deliveriesNs = new LongArrayList();
 
     /** What happened in some time. {@code carried} is a share of the links. */
@@ -100,7 +104,7 @@ final class Fleet {
     /** Each publisher keeps at most so many batches in flight, and its others wait their turn. */
     void connect(boolean ownConnections, int inFlight) {
         for (int i = 0; i < CLIENTS; i++) {
-            Weft client = cluster.client("app" + i);
+            Weft client = cluster.client("app" + i, rackOfClient.apply(i));
             clients.add(client);
             var builder = client.publisher().ownConnections(ownConnections);
             for (Sender sender : Sender.open(cluster, builder, PUBLISHERS_FOR_A_BROKER * brokers.size() / CLIENTS)) {
