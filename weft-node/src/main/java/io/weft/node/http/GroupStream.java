@@ -43,7 +43,8 @@ final class GroupStream implements GroupListener {
             "poll_timeout_ms",
             "name",
             "accept_loss",
-            "count_deliveries");
+            "count_deliveries",
+            "terse");
 
     /** What it takes beyond a plain read: the slots' positions, several times over, and once for each pass. */
     static final int BYTES = (16 + IssuedReceipts.MOST_PASSES) * Slots.COUNT * Long.BYTES;

@@ -28,10 +28,17 @@ public final class MessagePrinter implements AutoCloseable {
     private static final SerializedString PUBLISHER = new SerializedString("publisher");
 
     private final JsonGenerator json;
+    private final boolean isTerse;
     private byte[] copy = new byte[0];
 
     public MessagePrinter(OutputStream out) throws IOException {
+        this(out, false);
+    }
+
+    /** A terse one gives whatever is not plain text in Base64 alone. As text, a byte may take six. */
+    MessagePrinter(OutputStream out, boolean isTerse) throws IOException {
         json = JSON.createGenerator(out);
+        this.isTerse = isTerse;
     }
 
     public void print(MessageView message) throws IOException {
@@ -101,8 +108,8 @@ public final class MessagePrinter implements AutoCloseable {
     }
 
     private void field(SerializedString name, @Nullable ByteBuffer bytes) throws IOException {
-        json.writeFieldName(name);
         if (bytes == null) {
+            json.writeFieldName(name);
             json.writeNull();
             return;
         }
@@ -111,13 +118,21 @@ public final class MessagePrinter implements AutoCloseable {
             copy = new byte[Math.max(length, 2 * copy.length)];
         }
         bytes.get(copy, 0, length);
-        if (isUtf8(copy, length)) {
+        if (!(isTerse && hasNul(copy, length)) && isUtf8(copy, length)) {
+            json.writeFieldName(name);
             json.writeUTF8String(copy, 0, length);
-        } else {
-            json.writeString(new String(copy, 0, length, UTF_8));
-            json.writeFieldName(name.getValue() + "_base64");
-            json.writeBinary(copy, 0, length);
+            return;
         }
+        if (!isTerse) {
+            json.writeFieldName(name);
+            json.writeString(new String(copy, 0, length, UTF_8));
+        }
+        json.writeFieldName(name.getValue() + "_base64");
+        json.writeBinary(copy, 0, length);
+    }
+
+    private static boolean hasNul(byte[] bytes, int length) {
+        return Unpooled.wrappedBuffer(bytes).indexOf(0, length, (byte) 0) >= 0;
     }
 
     static boolean isUtf8(byte[] bytes, int length) {

@@ -64,6 +64,7 @@ final class ReadRequest implements Throttle.Waiter {
     private long wanted;
     private boolean follow;
     private boolean endsWithBookmark;
+    private boolean isTerse;
 
     /** Whether it began at a position that came with no accepted losses. */
     private boolean isBare;
@@ -99,11 +100,12 @@ final class ReadRequest implements Throttle.Waiter {
         boolean inGroup = !new Query(uri).all("group").isEmpty();
         Query query = inGroup
                 ? new Query(uri, GroupStream.PARAMETERS.toArray(String[]::new))
-                : new Query(uri, "from", "topic", "key", "count", "follow", "bookmark", "heartbeat");
+                : new Query(uri, "from", "topic", "key", "count", "follow", "bookmark", "heartbeat", "terse");
         wanted = query.number("count").orElse(Long.MAX_VALUE);
         follow = query.flag("follow");
         endsWithBookmark = query.flag("bookmark");
         beatsWithLines = query.flag("heartbeat");
+        isTerse = query.flag("terse");
         ReaderBuilder builder = builder(inGroup ? userClient() : api.weft(), query);
         member = inGroup ? new GroupStream(api, caller, exchange, query, builder, this::wake) : null;
         int readerBytes = inGroup ? READER_BYTES + GroupStream.BYTES : READER_BYTES;
@@ -171,7 +173,7 @@ final class ReadRequest implements Throttle.Waiter {
         reader = opened;
         Sockets.showProgress(exchange.channel());
         if (member == null) {
-            exchange.answerHeaders().set("weft-from", opened.position());
+            exchange.answerHeaders().set("weft-from", opened.position()).set("weft-bookmark", bookmark());
         }
         if (!follow && wanted == Long.MAX_VALUE) {
             stateEnd(opened);
@@ -277,7 +279,7 @@ final class ReadRequest implements Throttle.Waiter {
 
     private void sendPiece() {
         ByteBuf piece = api.loop().allocator().compositeDirectBuffer(Integer.MAX_VALUE);
-        try (MessagePrinter printer = new MessagePrinter(new ByteBufOutputStream(piece))) {
+        try (MessagePrinter printer = new MessagePrinter(new ByteBufOutputStream(piece), isTerse)) {
             fill(piece, printer);
         } catch (LargeLine next) {
             needsRoom = true;

@@ -77,6 +77,24 @@ class GoingOnTest {
     }
 
     @Test
+    void aBrokenReadGoesOnWithTheLossesThatItBeganWith() throws IOException {
+        long first = publish("stays", "a", "v");
+        publish("goes", "b", "v");
+        publish("stays", "c", "v");
+        weft.admin().topics().delete("goes").join();
+        String query = "topic=stays&topic=goes&from=";
+
+        String began = user.get(query + "kept:" + first + "&count=1")
+                .headers()
+                .firstValue("Weft-Bookmark")
+                .orElseThrow();
+
+        assertThat(keys(get(query + began.replaceFirst("\\d+", Long.toString(first + 1)))))
+                .containsExactly("c");
+        assertThat(user.get(query + (first + 1)).statusCode()).isEqualTo(410);
+    }
+
+    @Test
     void aCompactedTopicCanBeReadAgainAndInPages() throws IOException {
         weft.admin()
                 .topics()

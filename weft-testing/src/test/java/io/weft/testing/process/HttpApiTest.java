@@ -151,6 +151,14 @@ class HttpApiTest {
     }
 
     @Test
+    void aTerseReadGivesEachFieldOnce() throws IOException {
+        expect(200, user.post("topic=terse", "{\"key\":\"注\",\"value_base64\":\"/w==\"} {\"value_base64\":\"AAA=\"}"));
+
+        assertThat(user.get("topic=terse&terse=true").body())
+                .contains("\"key\":\"注\",\"value_base64\":\"/w==\",", "\"key\":null,\"value_base64\":\"AAA=\",");
+    }
+
+    @Test
     void aWebPageCannotPublishThroughItsVisitorsBrowser() throws IOException {
         expect(403, user.post("topic=page", "{}", "Origin", "https://elsewhere.example", "Content-Type", "text/plain"));
         expect(403, user.post("topic=page", "{}", "Origin", "null"));

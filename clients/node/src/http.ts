@@ -1,0 +1,225 @@
+/** Requests, their repeats, and the choice of a node. */
+
+import { once, setMaxListeners } from "node:events";
+import http, { type IncomingMessage } from "node:http";
+import https from "node:https";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { TLSSocket } from "node:tls";
+import { debuglog } from "node:util";
+import { asWeftError, type ErrorLine, errorOf, isPassing, WeftError } from "./errors.js";
+
+const log = debuglog("weft");
+
+// An attempt's time doubles whenever it runs out, since the link may be thin or a quota spent.
+const FIRST_ATTEMPT_MS = 5000;
+const FIRST_PAUSE_MS = 20;
+const LONGEST_PAUSE_MS = 1000;
+const SILENCE_STEP_MS = 1000;
+const NEWLINE = 10;
+
+type Parameter = string | number | boolean | Uint8Array | readonly string[] | null | undefined;
+export type Parameters = Record<string, Parameter>;
+
+/** Leaves out parameters that are missing or false. A list gives its parameter many times. */
+export function target(path: string, parameters: Parameters): string {
+  const encode = (it: unknown) =>
+    it instanceof Uint8Array ? Buffer.from(it).toString("hex").replace(/../g, "%$&") : encodeURIComponent(String(it));
+  const given = Object.entries(parameters).filter(([, it]) => it !== undefined && it !== null && it !== false);
+  return `${path}?${given.flatMap(([name, it]) => [it].flat().map((each) => `${name}=${encode(each)}`)).join("&")}`;
+}
+
+/** What the publishers and readers of one client share. */
+export interface Transport {
+  nodes: URL[];
+  agent: http.Agent;
+  headers: Record<string, string>;
+  timeoutMs: number;
+  /** Those that are open. */
+  routes: Set<Route>;
+  isClosed: boolean;
+}
+
+/** Stays with one node until that fails. */
+export class Route {
+  readonly #closer = new AbortController();
+  readonly signal: AbortSignal = this.#closer.signal;
+
+  constructor(
+    readonly transport: Transport,
+    public index = Math.floor(Math.random() * transport.nodes.length),
+  ) {
+    setMaxListeners(0, this.signal);
+    transport.routes.add(this);
+    if (transport.isClosed) this.close();
+  }
+
+  leave(index: number): void {
+    if (index === this.index) this.index = (index + 1) % this.transport.nodes.length;
+  }
+
+  /** Ends its requests and its streams. */
+  close(): void {
+    this.transport.routes.delete(this);
+    this.#closer.abort();
+  }
+
+  /** Repeats a request until it is answered. */
+  async post<T>(path: string, body?: Buffer | string, headers = {}): Promise<{ answer: T; history?: string }> {
+    const retries = new Retries(this, this.transport.timeoutMs);
+    let limitMs = FIRST_ATTEMPT_MS;
+    let certain = true;
+    for (;;) {
+      const beganMs = performance.now();
+      try {
+        return await this.#request(
+          "POST",
+          path,
+          body,
+          headers,
+          Math.min(limitMs, this.transport.timeoutMs),
+          async (it) => ({
+            answer: JSON.parse(await text(it)),
+            history: it.headers["weft-history"] as string | undefined,
+          }),
+        );
+      } catch (thrown) {
+        const error = asWeftError(thrown);
+        certain = error.certain &&= certain;
+        if (performance.now() - beganMs >= 0.9 * limitMs) limitMs *= 2;
+        await retries.after(error, error.code === "internal");
+      }
+    }
+  }
+
+  open<T>(path: string, silenceMs: number): Promise<Lines<T>> {
+    const index = this.index;
+    return this.#request("GET", path, undefined, {}, silenceMs, async (answer) => ({
+      index,
+      header: (name) => answer.headers[name] as string | undefined,
+      lists: this.#lists<T>(answer, index, silenceMs),
+      close: () => answer.destroy(),
+    }));
+  }
+
+  async *#lists<T>(answer: IncomingMessage, index: number, silenceMs: number): AsyncGenerator<[T[], number]> {
+    // It counts in steps, so that a program that has blocked its own loop does not take that for silence.
+    let silentMs = 0;
+    let isWaiting = true;
+    const watch = setInterval(() => {
+      silentMs = isWaiting ? silentMs + SILENCE_STEP_MS : 0;
+      if (silentMs >= silenceMs) answer.destroy(new Error("no answer"));
+    }, SILENCE_STEP_MS).unref();
+    let pieces: Buffer[] = [];
+    try {
+      for await (const data of answer as AsyncIterable<Buffer>) {
+        silentMs = 0;
+        const end = data.lastIndexOf(NEWLINE);
+        if (end >= 0) {
+          const whole = Buffer.concat([...pieces, data.subarray(0, end)]);
+          pieces = [];
+          const lines = whole
+            .toString()
+            .split("\n")
+            .map((line) => JSON.parse(line));
+          const error = "error" in lines.at(-1) && errorOf(lines.pop());
+          isWaiting = false;
+          yield [lines, whole.length];
+          isWaiting = true;
+          if (error) throw error;
+        }
+        pieces.push(data.subarray(end + 1));
+      }
+    } catch (cause) {
+      throw this.#failure(cause, index);
+    } finally {
+      clearInterval(watch);
+    }
+  }
+
+  async #request<T>(
+    method: string,
+    path: string,
+    body: Buffer | string | undefined,
+    headers: object,
+    limitMs: number,
+    use: (answer: IncomingMessage) => Promise<T>,
+  ): Promise<T> {
+    const { index, transport } = this;
+    const node = transport.nodes[index] as URL;
+    const request = (node.protocol === "https:" ? https : http).request(node, {
+      method,
+      path: node.pathname.replace(/\/$/, "") + path,
+      headers: { ...transport.headers, ...headers },
+      agent: transport.agent,
+      signal: this.signal,
+    });
+    // An error after the answer has begun also ends that, which reports it.
+    request.on("error", () => {});
+    const timer = setTimeout(() => request.destroy(new Error("no answer")), limitMs);
+    try {
+      const [answer] = (await once(request.end(body), "response")) as [IncomingMessage];
+      if (answer.statusCode !== 200) throw refusal(node, answer.statusCode ?? 0, await text(answer));
+      return await use(answer);
+    } catch (cause) {
+      if ((request.socket as TLSSocket | null)?.authorizationError) {
+        throw new WeftError("untrusted", `${node.origin}: ${(cause as Error).message}: give the cluster's ca.pem`);
+      }
+      throw this.#failure(cause, index);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  #failure(cause: unknown, index: number): WeftError {
+    if (cause instanceof WeftError) return cause;
+    if (this.signal.aborted) return new WeftError("closed", "it was closed", false);
+    const { message, code } = cause as NodeJS.ErrnoException;
+    const isUnsent = code === "ECONNREFUSED" || code === "ENOTFOUND";
+    return new WeftError("unreachable", `${this.transport.nodes[index]?.origin}: ${message || code}`, isUnsent);
+  }
+}
+
+function refusal(node: URL, status: number, body: string): WeftError {
+  try {
+    const line: ErrorLine = JSON.parse(body);
+    if (typeof line.error === "string" && typeof line.message === "string") return errorOf(line);
+  } catch {
+    // It is a proxy's answer, which says nothing of what was stored.
+  }
+  const isGone = status >= 500 || status === 408 || status === 429;
+  const reason = `${node.origin} answered ${status}: ${JSON.stringify(body.slice(0, 200).trim())}`;
+  return new WeftError(isGone ? "unreachable" : "invalid", reason, !isGone);
+}
+
+/** A stream's lines as they come, in lists, each with its size in bytes. */
+export interface Lines<T> {
+  index: number;
+  header(name: string): string | undefined;
+  lists: AsyncGenerator<[T[], number]>;
+  close(): void;
+}
+
+/** The pauses between attempts, each at the next node. */
+export class Retries {
+  readonly #route: Route;
+  readonly #deadlineMs: number;
+  #index: number;
+  #pauseMs = FIRST_PAUSE_MS;
+
+  constructor(route: Route, patienceMs: number) {
+    this.#route = route;
+    this.#index = route.index;
+    this.#deadlineMs = performance.now() + patienceMs;
+  }
+
+  /** Throws the error if no attempt is to follow. */
+  async after(error: WeftError, mayPass = false): Promise<void> {
+    if (!(mayPass || isPassing(error)) || performance.now() >= this.#deadlineMs) throw error;
+    log("trying again after %s: %s", error.code, error.message);
+    this.#route.leave(this.#index);
+    await sleep((this.#pauseMs * (1 + Math.random())) / 2);
+    this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
+    this.#index = this.#route.index;
+  }
+}

@@ -1,0 +1,180 @@
+import asyncio
+import math
+from collections import deque
+from contextlib import aclosing, closing, suppress
+from dataclasses import dataclass
+from typing import Any, Self
+
+from ._commits import Commits
+from ._errors import WeftError
+from ._http import Lines, Retries, Route, Turns, target
+from ._messages import Loss, Message
+from ._reader import SILENCE, Callback, call
+
+_READ_AHEAD_BYTES = 16 << 20
+
+
+@dataclass(frozen=True)
+class Listener:
+    on_assigned: Callback[frozenset[int]]
+    on_revoked: Callback[frozenset[int]]
+    on_lost: Callback[frozenset[int]]
+    on_loss: Callback[Loss]
+
+
+class _Stream:
+    """One stay in the group. It reads ahead, so that messages of keys that have been lost are never handed out."""
+
+    def __init__(self, lines: Lines, route: Route, group: str) -> None:
+        self.commits = Commits(Route(route.transport, lines.index), group, self.end)
+        self.queue: deque[tuple[dict[str, Any], int]] = deque()
+        self.error: WeftError | None = None
+        self.news = asyncio.Event()
+        self._lines = lines
+        self._size = 0
+        self._room = asyncio.Event()
+        self._task = asyncio.create_task(self._read())
+
+    def take(self) -> dict[str, Any]:
+        line, size = self.queue.popleft()
+        self._size -= size
+        self._room.set()
+        return line
+
+    def end(self, error: WeftError) -> None:
+        self.error = self.error or error
+        self.queue.clear()
+        self.commits.end()
+        self._task.cancel()
+        self._lines.close()
+        self.news.set()
+
+    async def _read(self) -> None:
+        try:
+            with closing(self._lines):
+                async with aclosing(self._lines.lists) as lists:
+                    async for lines, size in lists:
+                        for line in lines:
+                            self._add(line, size // len(lines))
+                        self.news.set()
+                        while self._size > _READ_AHEAD_BYTES:
+                            self._room.clear()
+                            await self._room.wait()
+            self.end(WeftError("unreachable", "the stream was cut short"))
+        except WeftError as error:
+            self.end(error)
+
+    def _add(self, line: dict[str, Any], size: int) -> None:
+        if line.get("notice") == "lost":
+            lost = set(line["slots"])
+            self.queue = deque(entry for entry in self.queue if entry[0].get("slot") not in lost)
+            self._size = sum(size for _, size in self.queue)
+        self.queue.append((line, size))
+        self._size += size
+
+
+class Member:
+    """A member of a group. Use it in `async with`, and then in `async for`. Only `commit` commits a message.
+
+    It joins again by itself when its node fails. Its callbacks are called between two messages.
+    """
+
+    def __init__(self, route: Route, group: str, parameters: dict[str, object], listener: Listener) -> None:
+        self.slots: frozenset[int] = frozenset()
+        """The slots whose messages it gets."""
+        self._route = route
+        self._group = group
+        self._path = target("/v1/messages", {**parameters, "group": group, "follow": True, "terse": True})
+        self._listener = listener
+        self._stream: _Stream | None = None
+        self._committed: Commits | None = None
+        self._is_closed = False
+        self._retries: Retries | None = None
+        self._turns = Turns()
+
+    async def __aenter__(self) -> Self:
+        await self._join(Retries(self._route, self._route.transport.timeout))
+        return self
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        """Waits for its commits, and leaves. Its keys move at once."""
+        self._is_closed = True
+        try:
+            with suppress(WeftError):
+                await self.flush()
+        finally:
+            if self._stream:
+                self._stream.end(WeftError("closed", "the member was closed"))
+
+    def commit(self, message: Message) -> None:
+        """Says that this message and all before it are dealt with. That is stored in the background."""
+        if message._receipt is None:
+            raise ValueError("that message did not come from a group")
+        self._committed, number, receipt = message._receipt
+        self._committed.commit(number, receipt)
+
+    async def flush(self) -> None:
+        """Waits until the last `commit` is stored. Raises `WeftError` if its messages may come again."""
+        if self._committed:
+            await self._committed.flush()
+
+    def __aiter__(self) -> Self:
+        if not self._stream:
+            raise RuntimeError("use the member inside `async with`")
+        return self
+
+    async def __anext__(self) -> Message:
+        if self._turns.is_over():
+            await self._turns.give_way()
+        while (stream := self._stream) and not self._is_closed:
+            if stream.queue:
+                line = stream.take()
+                self._retries = None
+                if "position" in line:
+                    return Message(line, (stream.commits, stream.commits.on_message(line["receipt"]), line["receipt"]))
+                if line.get("notice") == "lost":
+                    stream.commits.on_lost()
+                await self._on_notice(line)
+                stream.commits.on_notice(line["receipt"])
+            elif stream.error:
+                await self._lose(self.slots)
+                self._retries = self._retries or Retries(self._route, math.inf)
+                await self._retries.after(stream.error)
+                await self._join(self._retries)
+            else:
+                stream.news.clear()
+                await stream.news.wait()
+        raise StopAsyncIteration
+
+    async def _join(self, retries: Retries) -> None:
+        while not self._is_closed:
+            try:
+                lines = await self._route.open(self._path, SILENCE)
+            except WeftError as error:
+                await retries.after(error)
+            else:
+                if self._is_closed:
+                    return lines.close()
+                self._stream = _Stream(lines, self._route, self._group)
+                return
+
+    async def _on_notice(self, line: dict[str, Any]) -> None:
+        slots = frozenset[int](line.get("slots", ()))
+        match line.get("notice"):
+            case "assigned":
+                self.slots |= slots
+                await call(self._listener.on_assigned, slots)
+            case "revoked":
+                self.slots -= slots
+                await call(self._listener.on_revoked, slots)
+            case "lost":
+                await self._lose(slots)
+            case "trimmed":
+                if not self._listener.on_loss:
+                    raise WeftError("trimmed", line["message"])
+                await call(self._listener.on_loss, Loss(line["from"], line["to"], line["message"]))
+
+    async def _lose(self, slots: frozenset[int]) -> None:
+        if slots:
+            self.slots -= slots
+            await call(self._listener.on_lost, slots)

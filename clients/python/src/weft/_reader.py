@@ -1,0 +1,123 @@
+import inspect
+import math
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing, closing
+from typing import Self, TypeVar
+
+from ._errors import WeftError
+from ._http import Lines, Retries, Route, target
+from ._messages import Loss, Message
+
+T = TypeVar("T")
+Callback = Callable[[T], object] | None
+"""A plain function or a coroutine function."""
+
+# Seconds without a byte after which a node counts as gone. Only a stream that follows has heartbeats.
+SILENCE = 10.0
+_SILENCE_WITHOUT_HEARTBEATS = 60.0
+
+
+async def call(callback: Callback[T], argument: T) -> None:
+    if callback and inspect.isawaitable(result := callback(argument)):
+        await result
+
+
+class Reader:
+    """Messages in the log's order, each once, whatever nodes fail. Use it in `async with`, and then in `async for`."""
+
+    def __init__(
+        self,
+        route: Route,
+        parameters: dict[str, object],
+        start: int | str,
+        follow: bool,
+        history: str | None,
+        on_loss: Callback[Loss],
+    ) -> None:
+        self.history = history
+        """The history that its positions belong to. Store it with a bookmark."""
+        self._route = route
+        self._parameters = {
+            **parameters,
+            "follow": follow,
+            "heartbeat": follow,
+            "bookmark": not follow,
+            "terse": True,
+        }
+        self._follow = follow
+        self._on_loss = on_loss
+        self._from = str(start)
+        self._next: int | None = None
+        self._lines: Lines | None = None
+        self._messages = self._read()
+
+    @property
+    def bookmark(self) -> str:
+        """The `start` of a reader that is to go on after the last message that this one has returned."""
+        _, dot, losses = self._from.partition(".")
+        return self._from if self._next is None else f"{self._next}{dot}{losses}"
+
+    async def __aenter__(self) -> Self:
+        await self._connect(Retries(self._route, self._route.transport.timeout))
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        if self._lines:
+            self._lines.close()
+        if not self._messages.ag_running:  # type: ignore[attr-defined]
+            await self._messages.aclose()
+        self._lines = None
+
+    def __aiter__(self) -> AsyncGenerator[Message]:
+        if not self._lines:
+            raise RuntimeError("use the reader inside `async with`")
+        return self._messages
+
+    async def _connect(self, retries: Retries) -> None:
+        while True:
+            path = target("/v1/messages", {**self._parameters, "from": self.bookmark, "history": self.history})
+            try:
+                self._lines = await self._route.open(path, SILENCE if self._follow else _SILENCE_WITHOUT_HEARTBEATS)
+            except WeftError as error:
+                await self._recover(error, retries)
+            else:
+                self.history = self._lines.headers.get("Weft-History", self.history)
+                self._go_on_from(self._lines.headers["Weft-Bookmark"])
+                return
+
+    async def _read(self) -> AsyncGenerator[Message]:
+        retries = None
+        while lines := self._lines:
+            try:
+                with closing(lines):
+                    async with aclosing(lines.lists) as lists:
+                        async for received, _ in lists:
+                            for line in received:
+                                retries = None
+                                if "position" in line:
+                                    self._next = line["position"] + 1
+                                    yield Message(line)
+                                elif "from" in line:
+                                    self._go_on_from(line["from"])
+                                    if not self._follow:
+                                        return
+                raise WeftError("unreachable", "the stream was cut short")
+            except WeftError as error:
+                if self._lines:
+                    retries = retries or Retries(
+                        self._route, math.inf if self._follow else self._route.transport.timeout
+                    )
+                    await self._recover(error, retries)
+                    await self._connect(retries)
+
+    async def _recover(self, error: WeftError, retries: Retries) -> None:
+        if error.code != "trimmed" or not self._on_loss:
+            return await retries.after(error)
+        start, kept = self.bookmark.partition(".")[0].removeprefix("kept:"), error.details["from"]
+        await call(
+            self._on_loss, Loss(int(start) if start.isdigit() else 0, int(kept.removeprefix("kept:")), error.message)
+        )
+        self._go_on_from(kept)
+
+    def _go_on_from(self, bookmark: str) -> None:
+        self._from, self._next = bookmark, None
