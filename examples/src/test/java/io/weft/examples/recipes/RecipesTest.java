@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Lag;
 import io.weft.client.Message;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
@@ -13,10 +14,15 @@ import io.weft.client.Weft;
 import io.weft.junit.WeftCluster;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +71,61 @@ class RecipesTest {
                 .toList();
         assertThat(withdrawals.stream().filter(CompletableFuture::join)).hasSize(3);
         assertThat(account.balance()).isEqualTo(10);
+    }
+
+    @Test
+    void aPoolRetriesJobsAndSetsAsideThoseThatKeepFailingOrCrashing() {
+        List<String> fine = IntStream.range(0, 40).mapToObj(i -> "task-" + i).toList();
+        try (Publisher publisher = weft.publisher().open()) {
+            Stream.concat(Stream.of("flaky", "throws", "crashes"), fine.stream())
+                    .map(task -> task.getBytes(UTF_8))
+                    .forEach(task -> publisher.publish("tasks", task, task));
+        }
+        Set<String> done = ConcurrentHashMap.newKeySet();
+        AtomicInteger flaky = new AtomicInteger();
+        RetryingWorker.Job job = message -> {
+            String task = new String(message.value(), UTF_8);
+            if (task.equals("crashes")) {
+                throw new StackOverflowError();
+            } else if (task.equals("throws") || (task.equals("flaky") && flaky.incrementAndGet() < 3)) {
+                throw new IOException("no luck");
+            }
+            done.add(task);
+        };
+        Runnable supervisor = () -> {
+            while (weft.groups().lag("pool").map(Lag::messages).orElse(1L) > 0) {
+                try (RetryingWorker worker = new RetryingWorker(weft, "pool", "tasks", job)) {
+                    while (weft.groups().lag("pool").map(Lag::messages).orElse(1L) > 0) {
+                        worker.step();
+                    }
+                } catch (StackOverflowError crash) {
+                    // Its successor goes on.
+                } catch (InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+            }
+        };
+
+        new RetryingWorker(weft, "pool", "tasks", job).close();
+        CompletableFuture<Void> other = CompletableFuture.runAsync(supervisor, task -> new Thread(task).start());
+        supervisor.run();
+        other.join();
+
+        assertThat(done).containsAll(fine).contains("flaky").hasSize(41);
+        Map<String, String> reasons = new HashMap<>();
+        try (Reader reader = weft.reader().topics("tasks.dead").untilEnd().open()) {
+            while (!reader.isFinished()) {
+                for (Message dead : reader.poll(ofSeconds(1))) {
+                    reasons.put(
+                            new String(dead.value(), UTF_8),
+                            new String(dead.headers().get(1).value(), UTF_8));
+                }
+            }
+        }
+        assertThat(reasons)
+                .containsOnly(
+                        Map.entry("throws", "java.io.IOException: no luck"),
+                        Map.entry("crashes", "3 workers ended before they had done it"));
     }
 
     @Test
