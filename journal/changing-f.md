@@ -24,7 +24,7 @@ MicroRaft commits on half of an even number, so seats come in pairs, and only on
 A lowering drops voters that are away first, so it works with f nodes down.
 
 **What cannot be had.** A disk from before a raise knows nothing of it. If all the voters of that time come back on such disks, and reach no later voter, they start the old root.
-From 1 to 2 that takes three disks, which is beyond the promise. From 0 to 1 it takes one, and the manual says so.
+From 1 to 2 that takes three disks, which is beyond the promise. From 0 to 1 it takes one, so [a lone voter listens before it starts](bugs/old-lone-voter-starts-own-root.md).
 
 ## Copies
 

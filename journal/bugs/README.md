@@ -20,6 +20,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that becomes preferred under a heavy load is sent everything for a moment |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
+| [old-lone-voter-starts-own-root](old-lone-voter-starts-own-root.md) | After f was raised from 0, the old voter on a disk image from before starts a root of its own if no other node reaches it |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
@@ -54,6 +55,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |
+| [high-peak-never-forgotten](high-peak-never-forgotten.md) | After a noisy spell, late readers could delay publishers for as long as they ran |
+| [starved-cluster-replaces-its-leader](starved-cluster-replaces-its-leader.md) | Starved nodes stalled for longer with the default timeouts than with long ones |
 | [new-member-waits-for-recent-entries](new-member-waits-for-recent-entries.md) | In the simulator, a member that had just got slots waited 300 ms for the newest entries |
 | [lent-loop-starves-and-deadlocks](lent-loop-starves-and-deadlocks.md) | A reader whose polls never waited got nothing, and a task in a poll could wait for itself |
 | [archived-oldest-shown-as-exact](archived-oldest-shown-as-exact.md) | A group was shown to wait at exactly a message of another topic |

@@ -2,9 +2,11 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,8 @@ public interface Consensus {
     /** Says what this voter waits for before it takes part, or is empty. */
     String waitingFor();
 
-    /** On the leader, which must ask regularly: the voters that have stored no new entry for some seconds, though others have. */
-    List<Integer> stalledVoters();
+    /** On the leader, by node: how much of the log each voter has stored. This node's own figure is as of the last call. */
+    Map<Integer, Progress> storedEntries();
 
     /** On the leader: has a spare node with the root role take a voter's place. Asking again does no harm. */
     void replaceVoter(int oldNode, Voter spare);

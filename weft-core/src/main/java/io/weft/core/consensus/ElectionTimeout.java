@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.core.cluster.PauseDetector;
 import io.weft.protocol.net.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ final class ElectionTimeout {
     }
 
     ElectionTimeout(Loop loop, long tickNs) {
-        this.pauses = new PauseDetector(loop, tickNs);
+        this.pauses = new PauseDetector(loop, tickNs, TIMEOUT_TICKS);
     }
 
     /** Ticks begin, or begin again. */

@@ -2,6 +2,8 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.core.cluster.ProgressJudge;
+import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.consensus.Messages.Beat;
 import io.weft.core.consensus.Messages.Body;
 import io.weft.core.consensus.Messages.Envelope;
@@ -12,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +47,16 @@ final class Leader {
     private final Runnable onStranded;
     private final Seats seats;
     private final EagerFollowers eagerFollowers;
-    private final UndeliveredEntries undelivered;
+    private final ProgressJudge<Identity> commits = new ProgressJudge<>();
     private final OncePerTurn broadcast;
     private final OncePerTurn confirm;
     private final ArrayDeque<Waiter> entries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> barriers = new ArrayDeque<>();
     private final ArrayDeque<Waiter> settling = new ArrayDeque<>();
     private final Map<Identity, Heard> heard = new HashMap<>();
+
+    /** By node: when a follower last showed that something which it was sent has not arrived. */
+    private final Map<Integer, Long> lostAtTick = new HashMap<>();
     /** The rounds of the ticks' beats that no majority has echoed yet, and the fewest that there were just after an echo. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
 
@@ -61,6 +67,12 @@ final class Leader {
     private IntPredicate heirs = node -> true;
     private long ticks;
     private long announcedIndex;
+
+    /** The log's end at the last tick. A follower may get an entry only then, however long a tick is. */
+    private long sentIndex;
+
+    private long syncedIndex;
+    private boolean syncing;
     private long round;
     private long confirmedRound;
     private int handOverTicksLeft;
@@ -81,7 +93,6 @@ final class Leader {
         this.onChange = onChange;
         this.seats = new Seats(instance, this);
         this.eagerFollowers = new EagerFollowers(context, instance);
-        this.undelivered = new UndeliveredEntries(instance);
         this.readyIndex = instance.lastIndex();
         this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);
         this.confirm = new OncePerTurn(context.loop(), this::beat);
@@ -164,14 +175,14 @@ final class Leader {
     void onEcho(Identity from, long echoed) {
         Heard before = heard.get(from);
         if (before != null && echoed > before.round + 1) {
-            undelivered.onLoss(from);
+            lostAtTick.put(from.node(), ticks);
         }
         heard.put(from, new Heard(ticks, Math.max(echoed, before == null ? 0 : before.round)));
         passBarriers();
     }
 
     void onMismatch(Identity from) {
-        undelivered.onLoss(from);
+        lostAtTick.put(from.node(), ticks);
     }
 
     private void passBarriers() {
@@ -230,6 +241,7 @@ final class Leader {
 
     void tick() {
         ticks++;
+        sentIndex = instance.lastIndex();
         int starvedTicks = context.timeout().starvedTicks();
         Members members = instance.members();
         if (members.seats().stream()
@@ -239,7 +251,7 @@ final class Leader {
             instance.stepDown(instance.term());
             return;
         }
-        if (undelivered.stopCommits(this::silentTicks, starvedTicks)) {
+        if (isStranded(starvedTicks)) {
             LOG.warn(
                     "This node gives up the lead, because its entries do not reach the other voters. Check its links and their MTU");
             onStranded.run();
@@ -265,6 +277,45 @@ final class Leader {
             readyIndex = instance.lastIndex();
             onChange.run();
         }
+    }
+
+    /**
+     * Whether its entries do not get to a majority although its beats do, as when its links lose large packets, and the others can elect one of
+     * themselves. It cannot hand over then. A follower that only waits for its disk misses no beat and refuses no entry.
+     */
+    private boolean isStranded(int starvedTicks) {
+        long committed = instance.commitIndex();
+        // This outlasts the replacement of a silent connection.
+        int recentTicks = 3 * (TIMEOUT_TICKS + starvedTicks);
+        if (commits.check(instance.self(), Progress.moving(committed, instance.lastIndex() > committed)) + 1
+                < 2 * recentTicks) {
+            return false;
+        }
+        List<Identity> followers = instance.members().seats().stream()
+                .filter(voter -> !voter.equals(instance.self()) && silentTicks(voter) < recentTicks)
+                .toList();
+        long supplied = followers.stream()
+                .filter(follower -> lostAtTick.getOrDefault(follower.node(), 0L) <= ticks - recentTicks)
+                .count();
+        int majority = instance.members().majority();
+        return followers.size() >= majority && 1 + supplied < majority;
+    }
+
+    Map<Integer, Progress> storedEntries() {
+        if (!syncing) {
+            syncing = true;
+            long index = instance.lastIndex();
+            context.store().whenSynced(() -> {
+                syncing = false;
+                syncedIndex = index;
+            });
+        }
+        Map<Integer, Progress> stored = new TreeMap<>();
+        for (Identity seat : instance.members().seats()) {
+            long index = seat.equals(instance.self()) ? syncedIndex : instance.matchIndex(seat);
+            stored.putIfAbsent(seat.node(), new Progress(index, sentIndex));
+        }
+        return stored;
     }
 
     /** A long election timeout makes ticks rare, which is no reason to seat a voter slowly. */

@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.FetchImage;
 import io.weft.core.consensus.Messages.Standing;
@@ -23,6 +24,7 @@ import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -72,9 +74,6 @@ public final class RaftConsensus implements Consensus {
     private @Nullable Restart restart;
     private @Nullable Replica replica;
     private @Nullable Cluster joined;
-
-    /** While this node leads. */
-    private @Nullable StalledVoters stalled;
 
     /** The image that is being written, between a restart and its replica or between two replicas. */
     private @Nullable Image starting;
@@ -331,8 +330,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public List<Integer> stalledVoters() {
-        return stalled == null ? List.of() : stalled.find();
+    public Map<Integer, Progress> storedEntries() {
+        Leader leader = leading();
+        return leader == null ? Map.of() : leader.storedEntries();
     }
 
     @Override
@@ -433,10 +433,6 @@ public final class RaftConsensus implements Consensus {
             }
             if (leads && !wasLeader) {
                 LOG.info("Node {} leads the root", node);
-                stalled = new StalledVoters(
-                        context, Objects.requireNonNull(replica).instance());
-            } else if (!leads) {
-                stalled = null;
             }
             if (node != 0) {
                 consent.end();

@@ -122,7 +122,7 @@ final class Restart {
         if (latest != null) {
             contacts.learn(latest);
         }
-        loop.execute(this::nextRound);
+        LoneVoter.afterListening(loop, image, this::nextRound);
     }
 
     Standing standing() {

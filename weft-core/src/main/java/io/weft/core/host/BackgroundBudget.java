@@ -380,6 +380,8 @@ public final class BackgroundBudget {
                         nowNs);
                 if (blameless || haveReadersYielded()) {
                     peak.add(pairNs, nowNs - sinceNs);
+                } else {
+                    peak.addAtMost(pairNs, nowNs - sinceNs);
                 }
                 // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
                 // it.

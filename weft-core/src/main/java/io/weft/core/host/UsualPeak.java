@@ -28,6 +28,13 @@ final class UsualPeak {
         }
     }
 
+    /** The same for an interval to which background work may have added. It can show that the peak has fallen, and nothing else. */
+    void addAtMost(long meanNs, long tookNs) {
+        if (peakNs > 0) {
+            add(Math.min(meanNs, peakNs), tookNs);
+        }
+    }
+
     /** Zero until it has watched for a second. */
     long ns() {
         return peakNs;

@@ -1,5 +1,6 @@
 package io.weft.core.membership;
 
+import io.weft.core.cluster.PauseDetector;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
 import io.weft.core.view.Member;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Silence is counted in this loop's own ticks, never by the clock, so a pause of the watcher counts as one tick. Signs
  * of a busy machine (an answer that nearly came too late, or a late tick) raise the limit for a while, to twice at most.
+ * A lasting shortage of processors raises it further: see {@link PauseDetector}.
  * A watcher that hears nobody suspects itself first: it waits much longer, and starts afresh at the first answer.
  */
 public final class Pinger {
@@ -42,6 +44,7 @@ public final class Pinger {
     private final ObjLongConsumer<Member> onPong;
     private final Map<Long, Target> targets = new TreeMap<>();
     private long tickNs;
+    private PauseDetector pauses;
     private long lastTickNs;
     private long tickDelayNs;
     private boolean large;
@@ -55,6 +58,7 @@ public final class Pinger {
         this.loop = loop;
         this.node = node;
         this.tickNs = timeoutNs / TICKS;
+        this.pauses = new PauseDetector(loop, tickNs, TICKS);
         this.onSilence = onSilence;
         this.onPong = onPong;
         this.lastTickNs = loop.nowNs();
@@ -62,6 +66,7 @@ public final class Pinger {
 
     public void setTimeout(long timeoutNs) {
         tickNs = timeoutNs / TICKS;
+        pauses = new PauseDetector(loop, tickNs, TICKS);
         lastTickNs = loop.nowNs();
     }
 
@@ -83,7 +88,7 @@ public final class Pinger {
 
     /** Call this {@link #TICKS} times in each timeout. */
     public void tick() {
-        int lateTicks = (int) Math.min(TICKS, (loop.nowNs() - lastTickNs) / tickNs - 1);
+        int lateTicks = (int) Math.min(TICKS, pauses.tick() - 1);
         tickDelayNs = Math.max(0, loop.nowNs() - lastTickNs - tickNs);
         lastTickNs = loop.nowNs();
         for (Target target : targets.values()) {
@@ -98,7 +103,7 @@ public final class Pinger {
 
     /** The incarnations that have been silent for several timeouts. */
     public List<Long> silentLong() {
-        return select(target -> target.missed >= LONG_TICKS);
+        return select(target -> target.missed >= LONG_TICKS + pauses.starvedTicks());
     }
 
     /** Whether a member that is watched has answered the latest ping. */
@@ -113,9 +118,7 @@ public final class Pinger {
      */
     public boolean isSuspect(long incarnation, int morePings) {
         Target target = targets.get(incarnation);
-        return target != null
-                && target.member.id() != node
-                && target.missed >= 2 + morePings + (target.hasAnswered ? target.extraTicks : 2);
+        return target != null && target.member.id() != node && target.missed >= 2 + morePings + target.allowedTicks(2);
     }
 
     /** Whether a member is watched, and has taken a connection or had one within the last timeout. It need not answer on it. */
@@ -175,7 +178,11 @@ public final class Pinger {
 
         /** The first answer has to wait for a connection, and often for a process that is still starting. */
         int limit() {
-            return TICKS + (hasAnswered ? extraTicks : TICKS);
+            return TICKS + allowedTicks(TICKS);
+        }
+
+        int allowedTicks(int beforeFirstAnswer) {
+            return Math.max(pauses.starvedTicks(), hasAnswered ? extraTicks : beforeFirstAnswer);
         }
 
         /** Its connection broke and a new one was refused, as when its process has ended. */

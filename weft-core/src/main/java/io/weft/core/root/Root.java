@@ -391,7 +391,6 @@ public final class Root implements Requests, LocalRoot {
             keeper.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));
         });
         leading.onViewChange(() -> changes.onView(machine.view()));
-        new SilentShards(leading, machine).start();
         machine.parts().forEach(part -> part.lead(leading));
     }
 }

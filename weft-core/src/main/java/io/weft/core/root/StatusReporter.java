@@ -139,7 +139,7 @@ final class StatusReporter {
                 machine.parts().stream()
                         .mapToLong(RootPart::underReplicatedSegments)
                         .sum(),
-                absentVoters(view),
+                absentVoters(view, seats.stalledVoters()),
                 machine.parts().stream()
                         .flatMap(part -> part.lateIndexers().stream())
                         .toList(),
@@ -169,8 +169,7 @@ final class StatusReporter {
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */
-    private List<Integer> absentVoters(ClusterView view) {
-        List<Integer> stalled = consensus.stalledVoters();
+    private List<Integer> absentVoters(ClusterView view, List<Integer> stalled) {
         return consensus.voters().stream()
                 .map(Consensus.Voter::node)
                 .filter(voter -> stalled.contains(voter) || !view.members().containsKey(voter))

@@ -39,14 +39,15 @@ final class VoterReplacer {
     private final Members members;
     private final Consensus consensus;
     private final FaultsChanger changer;
+    private final StalledRoles stalled;
     private final Absences absences = new Absences();
     private final Map<Integer, Long> passedOverSinceNs = new HashMap<>();
-    private List<Integer> stalled = List.of();
     private int calledSpare;
     private long calledSinceNs;
     private long replaceAfterNs;
 
-    VoterReplacer(Leadership leadership, RootMachine state, Members members, Consensus consensus, long replaceAfterNs) {
+    VoterReplacer(LeaderTerm leadership, RootMachine state, Members members, Consensus consensus, long replaceAfterNs) {
+        this.stalled = new StalledRoles(leadership, state, consensus);
         this.changer = new FaultsChanger(leadership, state, members, consensus);
         this.leadership = leadership;
         this.state = state;
@@ -63,6 +64,10 @@ final class VoterReplacer {
         return changer.status();
     }
 
+    List<Integer> stalledVoters() {
+        return stalled.voters();
+    }
+
     void setReplaceAfter(long delayNs) {
         replaceAfterNs = delayNs;
     }
@@ -70,12 +75,7 @@ final class VoterReplacer {
     private void tick() {
         long nowNs = leadership.loop().nowNs();
         List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
-        stalled = consensus.stalledVoters();
-        if (stalled.contains(consensus.leader()) && voters.size() > 2 * stalled.size()) {
-            // The followers commit without it, and all that it cannot write would pile up in its memory.
-            // If they are too few for that, they could not elect another either.
-            consensus.handOver(node -> !stalled.contains(node), done -> {});
-        }
+        stalled.check();
         passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);
         absences.follow(nowNs, voters, this::isUp, replaceAfterNs);
         boolean isWhole = voters.stream().allMatch(this::isUp);
@@ -115,7 +115,10 @@ final class VoterReplacer {
     /** A node that has come back without the root role is as good as dead, and so is one that stores nothing. */
     private boolean isUp(int node) {
         Member member = state.view().members().get(node);
-        return member != null && member.up() && member.has(Role.ROOT) && !stalled.contains(node);
+        return member != null
+                && member.up()
+                && member.has(Role.ROOT)
+                && !stalledVoters().contains(node);
     }
 
     private Optional<Move> bestMove(int node, List<Integer> voters) {

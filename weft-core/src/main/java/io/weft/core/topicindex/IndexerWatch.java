@@ -1,11 +1,16 @@
 package io.weft.core.topicindex;
 
+import io.weft.core.cluster.ProgressJudge;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexMessages.AskProgress;
 import io.weft.core.topicindex.IndexMessages.BeginOffsets;
 import io.weft.core.topicindex.IndexMessages.CheckStoring;
+import io.weft.core.topicindex.IndexMessages.TryReading;
 import io.weft.core.view.Member;
+import io.weft.core.view.SlowNodes;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.time.Times;
@@ -14,6 +19,7 @@ import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,18 +38,19 @@ final class IndexerWatch {
     private final Leadership leadership;
     private final RootState root;
     private final Supplier<IndexPlan> plan;
-    private final StuckIndexers stuck;
+    private final ProgressJudge<Integer> judge = new ProgressJudge<>();
+    private final Set<Integer> stuck = new TreeSet<>();
     private List<Integer> late = List.of();
     private long confirmedEnd;
     private int failedChecks;
     private int ticks;
+    private int trials;
     private boolean checking;
 
     IndexerWatch(Leadership leadership, RootState root, Supplier<IndexPlan> plan) {
         this.leadership = leadership;
         this.root = root;
         this.plan = plan;
-        this.stuck = new StuckIndexers(leadership.loop(), root);
         leadership.every(Times.TICK_NS, this::onTick);
     }
 
@@ -52,8 +59,12 @@ final class IndexerWatch {
         return failedChecks < 2 ? List.of() : late;
     }
 
+    /**
+     * The late ones whose nodes are at fault: each has stalled, and another sequencer can read on from where it stands. One that is only slow, or that
+     * waits for something which all lack, would lose its work by a move and gain nothing.
+     */
     List<Integer> stuck() {
-        return stuck.nodes();
+        return List.copyOf(stuck);
     }
 
     void checkStoring(Consumer<Boolean> onChecked) {
@@ -101,7 +112,9 @@ final class IndexerWatch {
                 .filter(owner -> !answered.contains(owner.address()))
                 .toList();
         late = lateOwners.stream().map(Member::id).toList();
-        stuck.examine(lateOwners, confirmedEnd);
+        judge.retain(late);
+        stuck.clear();
+        lateOwners.forEach(this::askProgress);
         failedChecks = late.isEmpty() ? 0 : failedChecks + 1;
         if (failedChecks == 2) {
             LOG.warn("The topic index on nodes {} has not reached position {}", late, end);
@@ -112,5 +125,44 @@ final class IndexerWatch {
                 leadership.submit(new BeginOffsets());
             }
         }
+    }
+
+    /** All indexers have once reached the confirmed end, which stands in for the position of a silent one. */
+    private void askProgress(Member owner) {
+        OneCall.send(
+                leadership.loop(),
+                new Endpoint(owner.address(), Service.TOPIC_INDEX),
+                new AskProgress(),
+                Indexer.PATIENCE_NS,
+                progress -> {
+                    if (!progress.awaitsDisks()) {
+                        onPosition(owner, progress.position() < 0 ? confirmedEnd : progress.position());
+                    }
+                },
+                failure -> onPosition(owner, confirmedEnd));
+    }
+
+    private void onPosition(Member owner, long position) {
+        List<Member> others = SlowNodes.shardTakers(root.view()).stream()
+                .filter(member -> member.id() != owner.id())
+                .toList();
+        if (judge.check(owner.id(), ProgressJudge.Progress.moving(position, true)) == 0 || others.isEmpty()) {
+            return;
+        }
+        Member other = others.get(Math.floorMod(trials++, others.size()));
+        OneCall.send(
+                leadership.loop(),
+                new Endpoint(other.address(), Service.TOPIC_INDEX),
+                new TryReading(Math.max(position, root.view().start()), root.end()),
+                Indexer.PATIENCE_NS,
+                done -> {
+                    stuck.add(owner.id());
+                    LOG.warn(
+                            "The topic index on node {} is stuck at position {}, from which node {} can read on",
+                            owner.id(),
+                            position,
+                            other.id());
+                },
+                failure -> {});
     }
 }

@@ -72,6 +72,19 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void noiseIsForgottenAlsoWhileReadersRunAtSpeed() {
+        for (; nowNs < 3000 * MS; nowNs += MS) {
+            signal.onDelay(nowNs / (50 * MS) % 5 == 0 ? 100 * MS : MS, 0, nowNs);
+        }
+        for (; nowNs < 11_000 * MS; nowNs += MS) {
+            budget.spend(Work.CATCHING_UP, budget.waitNs(Work.CATCHING_UP, nowNs) == 0 ? 40_000 : 0, nowNs);
+            signal.onDelay(MS, 0, nowNs);
+        }
+        assertThat(workedMbPerS(Work.CATCHING_UP, mbPerS -> mbPerS > 50 ? 30 : 1))
+                .isBetween(8.0, 60.0);
+    }
+
+    @Test
     void onlyReadersSpeedUpAsSoonAsAppendsStop() {
         appendAloneForAWhile();
         workWithoutAppendsFor(600);

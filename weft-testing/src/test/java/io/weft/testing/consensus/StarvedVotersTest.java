@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
@@ -29,6 +30,35 @@ class StarvedVotersTest {
         cluster.world().run(ofSeconds(30));
 
         assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(3);
+    }
+
+    /** So a process collects its garbage that gets a tenth of a core. Its successor would need longer still to take over. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingMovesForAStallOfSecondsWhileAllKeepRunningLate(boolean isLeader) {
+        SimCluster cluster = new SimCluster(1, 2).set("shard.gather.batches", "0");
+        SimLoad load = new SimLoad(cluster.start(), 12, 20, ofSeconds(30));
+        cluster.world().run(ofSeconds(3));
+        Status.Report before = cluster.status();
+        cluster.ids().forEach(id -> cluster.machine(id).starve(ofMillis(40), ofMillis(190 + 3 * id)));
+        cluster.world().run(ofSeconds(15));
+
+        SimMachine stalled = cluster.machine(before.shards().stream()
+                .map(Status.Shard::node)
+                .filter(node -> !isLeader && node != before.rootLeader())
+                .findFirst()
+                .orElse(before.rootLeader()));
+        stalled.pause();
+        cluster.world().run(ofSeconds(3));
+        stalled.resume();
+        cluster.machines().forEach(machine -> machine.starve(ofSeconds(1), ofSeconds(1)));
+        cluster.world().run(ofSeconds(1));
+
+        Status.Report after = cluster.status();
+        assertThat(after.rootLeader()).isEqualTo(before.rootLeader());
+        assertThat(after.shards()).isEqualTo(before.shards());
+        assertThat(cluster.metric("weft.root.deaths")).isZero();
+        assertThat(load.finish()).matches(verdict -> verdict.lost() + verdict.unknown() == 0);
     }
 
     /** These stalls are long enough for voters to fall behind the leader's log, and to start again from its image. */

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.recovery.Site;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +37,60 @@ class ChangingFaultsTest {
         voters(filled).subList(0, to).forEach(filled::destroy);
         filled.cluster.awaitStatus("it goes on", Status.Report::ready);
         filled.publish(20).readAll();
+    }
+
+    /** Its disk and its seeds know of no other node. With a fourth node, a spare has had its seat for a while. */
+    @ParameterizedTest
+    @CsvSource({"3,0", "3,10300", "4,10100", "4,10400", "4,10700"})
+    void theOldLoneVoterOnADiskFromBeforeARaiseFollowsTheOthers(int count, int downMs) {
+        FilledCluster filled = raisedWithAnOldFirstDisk(count);
+        filled.cluster.world().run(ofMillis(downMs));
+        filled.cluster.start(1);
+
+        for (int step = 0; step < 500; step++) {
+            filled.cluster.world().run(ofMillis(10));
+            assertThat(filled.cluster.metric("weft.root.leader")).isLessThanOrEqualTo(1);
+        }
+        filled.cluster.awaitHealthy();
+        filled.publish(20).readAll();
+    }
+
+    /** The others stop too, since they hear of a root that lacks what they have seen. */
+    @Test
+    void ifNoCallReachesItInTimeItsRootStopsOnceTheyMeet() {
+        FilledCluster filled = raisedWithAnOldFirstDisk(3);
+        SimMachine old = filled.cluster.machine(1);
+        SimNetwork network = filled.cluster.world().network();
+        network.partition(List.of(old), filled.cluster.machines().subList(1, 3));
+        filled.cluster.machines().forEach(SimMachine::expectHalt);
+        filled.cluster.start(1);
+        filled.run(5);
+        network.heal();
+        filled.run(3);
+
+        assertThat(filled.takesAPublish()).isFalse();
+        old.kill();
+        old.disk().wipe();
+        filled.cluster.ids().stream()
+                .filter(node -> !filled.cluster.machine(node).isRunning())
+                .forEach(filled.cluster::start);
+        filled.cluster.awaitHealthy();
+        filled.publish(20).readAll();
+    }
+
+    private static FilledCluster raisedWithAnOldFirstDisk(int count) {
+        FilledCluster filled = new FilledCluster(nodes(0, 1).set("voter.replace.after", "2s")).publish(20);
+        SimDisk.Backup image = filled.disk(1).backUp();
+        while (filled.cluster.ids().size() < count) {
+            filled.cluster.start(filled.cluster.addNode("broker,sequencer,root"));
+        }
+        filled.cluster.awaitHealthy();
+        filled.run(3);
+        change(filled, 1);
+        awaitChange(filled, 1);
+        filled.publish(20).cluster.machine(1).cutPower();
+        filled.disk(1).restore(image);
+        return filled;
     }
 
     @Test

@@ -30,6 +30,10 @@ record Greeting(int release, History history) {
         return release < Connection.OLDEST_RELEASE && !rest.isReadable();
     }
 
+    boolean sendsNoChecksums() {
+        return release == 1 || release == 2;
+    }
+
     /** @param who the other end */
     Failure refusal(String who) {
         return new Failure(

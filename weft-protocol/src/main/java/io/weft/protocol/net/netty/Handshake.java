@@ -44,6 +44,9 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     private @Nullable Failure refusedOnTheWay;
     private boolean ended;
 
+    /** The first frame has a HELLO's header or its magic number, but fails its checksum. The next attempt may get through. */
+    private boolean isDamaged;
+
     Handshake(Listener listener, NettyLoop loop, Channel channel) {
         this.listener = listener;
         this.loop = loop;
@@ -75,7 +78,11 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
                 channel.close();
             }
         } catch (MalformedException e) {
-            turnAway(Failure.Code.INVALID, "malformed HELLO: " + e.getMessage());
+            if (isDamaged) {
+                turnAway(Failure.Code.UNAVAILABLE, "the HELLO was damaged on its way: " + e.getMessage());
+            } else {
+                turnAway(Failure.Code.INVALID, "malformed HELLO: " + e.getMessage());
+            }
         }
     }
 
@@ -159,21 +166,22 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             return;
         }
         int length = bytes.getInt(0);
-        MalformedException.require(
-                length > 0 && length <= Hello.MAX_BYTES && bytes.getByte(Integer.BYTES) == FrameType.HELLO.ordinal(),
-                "not Weft's protocol");
+        boolean isFramed =
+                length > 0 && length <= Hello.MAX_BYTES && bytes.getByte(Integer.BYTES) == FrameType.HELLO.ordinal();
+        isDamaged = tls == null && !isFramed && Hello.hasMagic(bytes, HEADER_BYTES);
+        MalformedException.require(isFramed, "not Weft's protocol");
         if (bytes.readableBytes() < Integer.BYTES + length) {
             return;
         }
         ByteBuf body = bytes.skipBytes(HEADER_BYTES).readSlice(length - 1);
-        boolean intact = tls != null || new Checksums().strip(FrameType.HELLO, body);
+        isDamaged = tls == null && !new Checksums().strip(FrameType.HELLO, body);
         Hello greeting = Hello.read(body);
         peer = Greeting.read(body);
-        if (peer.isTooOld(body)) {
+        if (peer.isTooOld(body) && (!isDamaged || peer.sendsNoChecksums())) {
             turnAway(Failure.Code.INVALID, peer.refusal("this process").message());
             return;
         }
-        if (!intact) {
+        if (isDamaged) {
             turnAway(Failure.Code.UNAVAILABLE, "the HELLO was damaged on its way");
             return;
         }

@@ -23,6 +23,10 @@ public record Hello(String clusterId, Service service, int lane, String token) {
         return Wire.read(body, Hello.class);
     }
 
+    static boolean hasMagic(ByteBuf bytes, int index) {
+        return bytes.writerIndex() >= index + Integer.BYTES && bytes.getInt(index) == MAGIC;
+    }
+
     /** Reads the start of a HELLO, which is also that of a WELCOME. */
     static void readPreamble(ByteBuf body) {
         MalformedException.require(body.readableBytes() >= 8 && body.readInt() == MAGIC, "not Weft's protocol");

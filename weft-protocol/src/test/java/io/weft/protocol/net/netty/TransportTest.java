@@ -254,6 +254,17 @@ class TransportTest {
         }
     }
 
+    /** A length that has grown a little is noticed only once more bytes have come. */
+    @Test
+    void aFlippedBitInAHelloIsWorthAnotherAttempt() throws Exception {
+        byte[] hello = hello(new Hello("", Service.BROKER, 0, ""));
+        for (int bit = 0; bit < Byte.SIZE * hello.length; bit++) {
+            byte[] damaged = Arrays.copyOf(hello, 2 * Hello.MAX_BYTES);
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(answerTo(damaged).isPassing()).as("bit %d", bit).isTrue();
+        }
+    }
+
     private Failure answerTo(byte[]... pieces) throws IOException {
         try (Socket socket = socket()) {
             return RawFrames.goodbyeAfter(socket, pieces);
