@@ -67,5 +67,13 @@ The age is the difference of two machines' clocks: the root leader's, and that o
 
 A group that is behind has a badge and a notice of its own, so that the cluster's badge still tells of the cluster. A click opens the group.
 
-Showing the message itself, and browsing a topic, are not in the product. [alternatives/page-shows-messages.patch](alternatives/page-shows-messages.patch) has both, on `GET /v1/messages`, with a test in a browser that fails.
-That API refuses every request of a web page, which keeps other sites from a cluster's messages. What is left is to decide whether the page's own reads may pass. Without TLS, a site that rebinds its name to a node counts as the same origin, so that alone is not enough.
+It also shows the message itself, and browses a topic. Both needed an answer to the API's refusal of every request that a web page makes.
+
+| Option | Verdict |
+| --- | --- |
+| A path of the page's own for messages | The page's paths have no guard against other pages, and rights, quotas and memory would be checked in a second place |
+| Pass whatever the browser calls `same-origin` | Without TLS, a site that points its name at a node is the same origin |
+| A secret in the page, sent back with each read | That site could read the secret too |
+| **Pass a `same-origin` GET without a group, if it came over TLS or names an address or `localhost`** | Chosen. The certificate or the address shows that the origin is the node's, and the node serves no page but its own |
+
+The read is the watcher's own, so its rights and quota hold. No page can publish or join a group, not even the node's.

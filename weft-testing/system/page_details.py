@@ -1,9 +1,11 @@
-"""The web page's dialog for a group, in a real browser."""
+"""The web page's dialogs for a group and a topic, in a real browser and under two users' rights."""
 
+import http.server
 import os
 import shutil
 import subprocess
 import tempfile
+import threading
 import unittest
 import urllib.parse
 from pathlib import Path
@@ -47,19 +49,52 @@ class PageDetailsTest(unittest.TestCase):
     def cells(self) -> list[str]:
         return self.browser.texts("#detail td")
 
-    def test_a_stuck_group_is_shown_as_text_to_those_who_may_watch_it(self) -> None:
+    def status(self, path: str, options: str = "{}") -> object:
+        return self.browser.evaluate(f"fetch(location.origin + '{path}', {options}).then(answer => answer.status)")
+
+    def serve_another_site(self) -> str:
+        """It has only a page of errors."""
+        site = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 8), http.server.BaseHTTPRequestHandler)
+        threading.Thread(target=site.serve_forever, daemon=True).start()
+        self.addCleanup(site.server_close)
+        self.addCleanup(site.shutdown)
+        return f"http://localhost:{PORT + 8}/"
+
+    def test_a_stuck_group_and_a_topic_are_shown_as_text_to_those_who_may(self) -> None:
+        self.visit("reader", "--watch", "*", "--read", "jobs", "--publish", "jobs")
+        eventually("the reason", lambda: self.browser.texts("#lateness"), lambda seen: "has not polled" in seen[0])
+        self.click("#groups tbody tr")
+        eventually("the member and its message", self.cells, lambda cells: cells.count(MARKUP) == 2)
+        self.click("#topics tbody tr")
+        eventually("the first page", self.cells, lambda cells: len(cells) == 100 and cells[4] == MARKUP)
+        self.assertEqual(self.browser.texts("#detail td *, #detail h2 *, #lateness *"), [])
+        self.click("#next")
+        eventually("the second page", self.cells, lambda cells: cells[:1] == ["20"])
+        self.browser.evaluate("document.querySelector('#detail input').value = 1995")
+        self.click("#detail-body form button")
+        eventually("the last page", self.cells, lambda cells: cells[:1] == ["1995"] and len(cells) == 30)
+        self.assertIsNone(self.browser.evaluate("window.injected"))
+        self.assertEqual(self.browser.ask("se/log", {"type": "browser"}), [])
+        self.assertEqual(self.status("/v1/messages?count=1"), 200)
+        self.assertEqual(self.status("/v1/messages?topic=jobs", "{method: 'POST', body: '{}'}"), 403)
+
+        # The browser holds the sign-in, and lends it to a link on another site.
+        self.browser.ask("url", {"url": self.serve_another_site()})
+        self.browser.evaluate(f"location.href = 'https://{ADDRESSES[0]}/v1/messages?count=1'")
+        eventually("the refusal of a foreign page", lambda: self.browser.texts("body"), lambda seen: "web pages may not" in "".join(seen))
+
         self.visit("watcher", "--watch", "*")
         eventually("the reason", lambda: self.browser.texts("#lateness"), lambda seen: "has not polled" in seen[0])
         self.click("#groups tbody tr")
-        eventually("the member", self.cells, lambda cells: cells[1:3] == [MARKUP, "127.0.0.1"])
+        eventually("a refusal", lambda: self.browser.texts("#detail-body"), lambda seen: "Not shown" in seen[0] and "Host" in seen[0])
+        self.assertEqual(self.cells()[1:3], [MARKUP, "127.0.0.1"])
+        self.assertEqual(self.cells().count(MARKUP), 1)
         self.assertIn("Its oldest unread message is at 0,", self.browser.texts("#detail-body")[0])
-        self.assertEqual(self.browser.texts("#detail td *, #detail h2 *, #lateness *"), [])
-        self.assertIsNone(self.browser.evaluate("window.injected"))
-        self.assertEqual(self.browser.ask("se/log", {"type": "browser"}), [])
+        self.click("#topics tbody tr")
+        eventually("a refusal", lambda: self.browser.texts("#detail-body"), lambda seen: "lack the right --read jobs" in seen[0])
 
         self.visit("other", "--watch", "own")
-        path = "/group?name=" + urllib.parse.quote(MARKUP, safe="")
-        self.assertEqual(self.browser.evaluate(f"fetch(location.origin + '{path}').then(answer => answer.status)"), 403)
+        self.assertEqual(self.status("/group?name=" + urllib.parse.quote(MARKUP, safe="")), 403)
 
 
 if __name__ == "__main__":

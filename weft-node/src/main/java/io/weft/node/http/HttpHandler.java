@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.NetUtil;
 import io.weft.client.WeftException;
 import io.weft.node.watch.Answer;
 import io.weft.node.watch.Site;
@@ -113,7 +112,7 @@ public final class HttpHandler implements Consumer<Channel> {
                     Answer.line(BAD_REQUEST, "that is not an HTTP request, or its URL or headers are too long"));
         } else if (exposure == Exposure.TLS && exchange.tls() == null) {
             exchange.answer(Answer.line(BAD_REQUEST, "this cluster needs TLS. Use https://"));
-        } else if (exposure == Exposure.LOOPBACK && !namesThisMachine(request)) {
+        } else if (exposure == Exposure.LOOPBACK && !WebPages.namesThisMachine(request)) {
             exchange.answer(Answer.line(FORBIDDEN, "without TLS, use localhost or an IP address in the URL"));
         } else if (MessagesApi.serves(path)) {
             api.accept(exchange);
@@ -158,13 +157,5 @@ public final class HttpHandler implements Consumer<Channel> {
                     SERVICE_UNAVAILABLE,
                     memory.refusal(Failure.Code.UNAVAILABLE, "try again").message()));
         }
-    }
-
-    /** Otherwise any web site could point its own name at 127.0.0.1, and read the node through a visitor's browser. */
-    private static boolean namesThisMachine(HttpRequest request) {
-        String host = request.headers().get(HttpHeaderNames.HOST, "localhost").replaceFirst(":\\d+$", "");
-        return host.equalsIgnoreCase("localhost")
-                || NetUtil.isValidIpV4Address(host)
-                || NetUtil.isValidIpV6Address(host);
     }
 }

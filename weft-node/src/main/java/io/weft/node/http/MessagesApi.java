@@ -1,7 +1,6 @@
 package io.weft.node.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -95,9 +94,8 @@ public final class MessagesApi {
     Consumer<Principal> prepare(Exchange exchange) {
         HttpRequest request = exchange.request();
         String path = new QueryStringDecoder(request.uri()).rawPath();
-        if (isFromWebPage(request.headers())) {
-            throw Problem.DENIED.because("web pages may not use this API: call it from your server");
-        } else if (path.equals(PATH)) {
+        WebPages.refuse(request, exchange.tls() != null);
+        if (path.equals(PATH)) {
             requireMethod(exchange, "use POST to publish, and GET to read", HttpMethod.GET, HttpMethod.POST);
             return request.method().equals(HttpMethod.POST)
                     ? new PublishRequest(this, exchange)::start
@@ -145,12 +143,6 @@ public final class MessagesApi {
             throw Problem.UNAVAILABLE.because("named publishers and groups need this node to have joined its cluster,"
                     + " and every node to run release 0.6 or later: see `weft status`");
         }
-    }
-
-    /** A browser lends any page its place in the network and its sign-in. It adds these headers, and no page can take them off. */
-    private static boolean isFromWebPage(HttpHeaders headers) {
-        return headers.contains(HttpHeaderNames.ORIGIN)
-                || !headers.get("sec-fetch-site", "none").equals("none");
     }
 
     Loop loop() {

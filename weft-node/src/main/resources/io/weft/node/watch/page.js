@@ -1,5 +1,5 @@
 // Fetches the overview every second and draws it. Whatever comes from the cluster enters the page as text nodes only.
-import {age, onChosen, openGroup} from './detail.js';
+import {age, onChosen, openGroup, openTopic} from './detail.js';
 
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 8000;
@@ -217,6 +217,7 @@ async function fetchOverview() {
 let points = [];
 let previous;
 onChosen('groups', (name) => openGroup(name, previous?.groups.find((group) => group.name === name)));
+onChosen('topics', openTopic);
 for (;;) {
   const pause = new Promise((resume) => setTimeout(resume, PERIOD_MS));
   try {
