@@ -79,7 +79,11 @@ public final class Admin {
         return ask(new Status(), Times.LONG_CALL_NS).thenApply(Status.Report::corrected);
     }
 
-    /** For Weft's own commands: fails as {@code DENIED} without the admin right, and changes nothing. */
+    /**
+     * For Weft's own commands: fails as {@code DENIED} without the admin right, and changes nothing.
+     *
+     * @hidden
+     */
     public CompletableFuture<Done> checkRight() {
         return ask(new ListUsers(-1), Times.REQUEST_NS).thenApply(users -> new Done());
     }
@@ -285,7 +289,11 @@ public final class Admin {
                 context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
     }
 
-    /** For Weft's own commands: makes any change, such as one to the cluster's users. */
+    /**
+     * For Weft's own commands: makes any change, such as one to the cluster's users.
+     *
+     * @hidden
+     */
     public <R> CompletableFuture<R> change(AdminChange<R> request) {
         return change(request, () -> true);
     }

@@ -72,19 +72,31 @@ public final class ConditionalBatch {
         return this;
     }
 
-    /** For Weft's own use: has its messages' sequences show a number, which no copy of a message can carry along. */
+    /**
+     * For Weft's own use: has its messages' sequences show a number, which no copy of a message can carry along.
+     *
+     * @hidden
+     */
     public ConditionalBatch tag(int number) {
         tag = tagOf(number);
         return this;
     }
 
-    /** For Weft's own use: the call passes over deleted topics of its name only below this position, and else fails as {@code FENCED}. */
+    /**
+     * For Weft's own use: the call passes over deleted topics of its name only below this position, and else fails as {@code FENCED}.
+     *
+     * @hidden
+     */
     public ConditionalBatch passDeletedBelow(long position) {
         deletedEnd = position;
         return this;
     }
 
-    /** For Weft's own use. */
+    /**
+     * For Weft's own use.
+     *
+     * @hidden
+     */
     public static boolean hasTag(MessageView message, int number) {
         return message.sequence() >>> Integer.SIZE == tagOf(number);
     }

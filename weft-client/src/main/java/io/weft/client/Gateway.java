@@ -19,6 +19,8 @@ import java.util.function.Predicate;
 /**
  * For Weft's own use: what a node needs of its client to serve publishers and members that run in other processes. The client has one loop,
  * and all of this is called there.
+ *
+ * @hidden
  */
 public final class Gateway {
     private Gateway() {}

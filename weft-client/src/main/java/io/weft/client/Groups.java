@@ -62,7 +62,7 @@ public final class Groups {
     }
 
     /** For a node that commits offsets for a user: the groups that it creates count for that user in the limits that users share. */
-    public Groups forUser(Principal served) {
+    Groups forUser(Principal served) {
         return new Groups(weft, home, turns, served.mayAll(Principal.Right.ADMIN) ? 0 : served.id());
     }
 
@@ -232,7 +232,11 @@ public final class Groups {
         return deleteWhile(group, () -> true);
     }
 
-    /** For the Kafka listener: the same, but it stops once its own client may no longer wait. */
+    /**
+     * For the Kafka listener: the same, but it stops once its own client may no longer wait.
+     *
+     * @hidden
+     */
     public CompletableFuture<Void> deleteWhile(String group, BooleanSupplier isAwaited) {
         Call<Attempt> deletion = home.change(revision -> new DeleteGroup(group, revision), isAwaited);
         return turns.take(

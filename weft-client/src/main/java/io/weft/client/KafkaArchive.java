@@ -16,7 +16,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 
-/** Not for applications: how the Kafka listener reads one partition's archived messages, with their offsets. */
+/**
+ * Not for applications: how the Kafka listener reads one partition's archived messages, with their offsets.
+ *
+ * @hidden
+ */
 public record KafkaArchive(Log log, String topic, int partition) {
     /**
      * Shows the next messages of a range, on the client's loop. It gives the position up to which those are all, which is {@code from} if

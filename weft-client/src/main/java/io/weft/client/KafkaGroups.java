@@ -12,7 +12,11 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The named offsets by which a Kafka listener shows one of its groups to Weft's tools. It is not for applications. */
+/**
+ * Not for applications: the named offsets by which a Kafka listener shows one of its groups to Weft's tools.
+ *
+ * @hidden
+ */
 public final class KafkaGroups {
     /** Its offset is the generation, and its note is the listeners' own. No topic's name has the first character. */
     public static final String ROSTER = "#members";

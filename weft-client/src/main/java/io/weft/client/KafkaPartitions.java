@@ -17,27 +17,47 @@ public final class KafkaPartitions {
         return partition == Publisher.BY_ROUTING ? message.routing() : partition;
     }
 
-    /** Not for applications: has a batch compressed, and notes Kafka's number for the codec in which it was produced. */
+    /**
+     * Not for applications: has a batch compressed, and notes Kafka's number for the codec in which it was produced.
+     *
+     * @hidden
+     */
     public static void setCodec(MessageBatch batch, int codec) {
         batch.builder().setKafkaCodec(codec);
     }
 
-    /** Not for applications: the whole batch of which a message is the first, or null. It is good for as long as the view is. */
+    /**
+     * Not for applications: the whole batch of which a message is the first, or null. It is good for as long as the view is.
+     *
+     * @hidden
+     */
     public static @Nullable BatchReader batchBegunBy(MessageView message) {
         return message instanceof Cursor cursor ? cursor.begunBatch() : null;
     }
 
-    /** Not for applications: gives a reader a filter that may name partitions. */
+    /**
+     * Not for applications: gives a reader a filter that may name partitions.
+     *
+     * @hidden
+     */
     public static ReaderBuilder filtered(ReaderBuilder reader, Filter filter) {
         return reader.filter(filter);
     }
 
-    /** Not for applications: about how large a message is. It expands no batch. */
+    /**
+     * Not for applications: about how large a message is. It expands no batch.
+     *
+     * @hidden
+     */
     public static int bodyBytes(MessageView message) {
         return message instanceof Cursor cursor ? cursor.bodyBytes() : message.valueLength();
     }
 
-    /** Not for applications: adds a {@link Batches pinned} message with exactly this routing number. */
+    /**
+     * Not for applications: adds a {@link Batches pinned} message with exactly this routing number.
+     *
+     * @hidden
+     */
     public static void addPinned(
             MessageBatch batch,
             String topic,

@@ -111,6 +111,8 @@ public final class Log {
     /**
      * For the Kafka listener: asks the topic index, as {@link AskPlaces} says. The result is empty until an upgrade's old messages are
      * counted. Every message that was ordered before such a call has its position as its offset.
+     *
+     * @hidden
      */
     public CompletableFuture<Optional<List<Answer>>> placesAsync(long atLeast, List<Question> questions) {
         return Weft.start(

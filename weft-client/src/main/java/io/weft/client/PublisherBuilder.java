@@ -79,7 +79,7 @@ public final class PublisherBuilder {
     }
 
     /** For a gateway with the admin right: counts a new name among those of the user with this principal's id. */
-    public PublisherBuilder forUser(long principal) {
+    PublisherBuilder forUser(long principal) {
         this.user = principal;
         return this;
     }
@@ -163,7 +163,7 @@ public final class PublisherBuilder {
     }
 
     /** For Weft's own use: every delivery timeout begins again whenever a batch is ordered, so waiting behind others loses nothing. */
-    public PublisherBuilder timeFromProgress() {
+    PublisherBuilder timeFromProgress() {
         this.timesFromProgress = true;
         return this;
     }

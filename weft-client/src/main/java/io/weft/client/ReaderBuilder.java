@@ -164,7 +164,7 @@ public final class ReaderBuilder {
      *
      * @param idleNs for how long the client has done nothing, which counts like the time since a poll. It is called on another thread
      */
-    public ReaderBuilder forClient(String clientHost, LongSupplier idleNs) {
+    ReaderBuilder forClient(String clientHost, LongSupplier idleNs) {
         check(PresenceMessages.isValidLabel(clientHost), "a host is too long, or has control characters");
         this.host = clientHost;
         this.clientIdleNs = idleNs;
@@ -265,7 +265,7 @@ public final class ReaderBuilder {
     }
 
     /** For a gateway with the admin right that passes on only what a user may read: trims of other topics are then no loss. */
-    public ReaderBuilder forUser(Principal user) {
+    ReaderBuilder forUser(Principal user) {
         this.readScope = user.readScope();
         return this;
     }

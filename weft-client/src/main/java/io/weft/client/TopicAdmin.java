@@ -85,12 +85,20 @@ public final class TopicAdmin {
         return change(new TopicChange.Delete(topic));
     }
 
-    /** For Weft's own use: makes each change that is not refused, or with {@code checkOnly} none. */
+    /**
+     * For Weft's own use: makes each change that is not refused, or with {@code checkOnly} none.
+     *
+     * @hidden
+     */
     public CompletableFuture<List<Refused>> change(List<TopicChange> changes, boolean checkOnly) {
         return change(changes, checkOnly, () -> true);
     }
 
-    /** For the Kafka listener: the same, but it stops once its own client may no longer wait. */
+    /**
+     * For the Kafka listener: the same, but it stops once its own client may no longer wait.
+     *
+     * @hidden
+     */
     public CompletableFuture<List<Refused>> change(
             List<TopicChange> changes, boolean checkOnly, BooleanSupplier isAwaited) {
         return inPieces(
@@ -101,7 +109,11 @@ public final class TopicAdmin {
                                 .toList()));
     }
 
-    /** For Weft's own use: the root's records of some topics, also of deleted ones. */
+    /**
+     * For Weft's own use: the root's records of some topics, also of deleted ones.
+     *
+     * @hidden
+     */
     public CompletableFuture<List<Topic>> records(List<String> topics) {
         return records(topics, false);
     }
@@ -113,23 +125,39 @@ public final class TopicAdmin {
                         weft.ask(new DescribeTopics(piece, false, whenSettled)).thenApply(Described::topics));
     }
 
-    /** For Weft's own use: every message below this position is older than {@code name.expiry}. */
+    /**
+     * For Weft's own use: every message below this position is older than {@code name.expiry}.
+     *
+     * @hidden
+     */
     public CompletableFuture<Long> expiredEnd() {
         return weft.ask(new AskExpired()).thenApply(Expired::end);
     }
 
-    /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */
+    /**
+     * For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would.
+     *
+     * @hidden
+     */
     public CompletableFuture<?> use(List<String> topics) {
         return use(topics, "");
     }
 
-    /** The same in a user's name, which only a node may give. */
+    /**
+     * For Weft's own use: the same in a user's name, which only a node may give.
+     *
+     * @hidden
+     */
     public CompletableFuture<?> use(List<String> topics, String owner) {
         return inPieces(
                 topics, (first, piece) -> weft.ask(new UseTopics(piece, owner)).thenApply(done -> List.of()));
     }
 
-    /** For the Kafka listener: a follower that syncs on this client's first loop. It needs the admin right. */
+    /**
+     * For the Kafka listener: a follower that syncs on this client's first loop. It needs the admin right.
+     *
+     * @hidden
+     */
     public TopicFollower follower() {
         return new TopicFollower(admin::ask);
     }

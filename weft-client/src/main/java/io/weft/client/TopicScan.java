@@ -14,7 +14,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** For Weft's own use: one read of a range of some slots of a topic, which runs on a client's loop and never blocks it. */
+/**
+ * For Weft's own use: one read of a range of some slots of a topic, which runs on a client's loop and never blocks it.
+ *
+ * @hidden
+ */
 public final class TopicScan {
     private static final int MESSAGES_IN_A_TURN = 1024;
 
@@ -38,7 +42,7 @@ public final class TopicScan {
 
     /** A node's client for scans that load a shard's keys. Call it on the loop. */
     public static Weft keysClient(Loop loop, String address) {
-        Weft weft = Weft.inNode(List.of(loop), address);
+        Weft weft = Internals.inNode(List.of(loop), address);
         weft.homeLoop().loadKeysOnly();
         return weft;
     }

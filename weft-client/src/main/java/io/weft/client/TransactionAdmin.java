@@ -38,7 +38,11 @@ public final class TransactionAdmin {
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 
-    /** For Weft's own use: the same for one that was listed, with the cause that its program is told. */
+    /**
+     * For Weft's own use: the same for one that was listed, with the cause that its program is told.
+     *
+     * @hidden
+     */
     public CompletableFuture<Optional<OpenTransaction>> abort(OpenTransaction open, AbortCause cause) {
         // It is fenced only if the transactor has gone on.
         return weft.ask(new AbortTransaction(open.id(), cause))

@@ -9,7 +9,6 @@ import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.front.Describe.Topology;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.DeleteName;
@@ -55,7 +54,7 @@ public final class Weft implements AutoCloseable {
     private final Binding binding;
     private final List<ClientContext> contexts;
     private final List<PublishLoop> publishLoops = new ArrayList<>();
-    private final List<ReadLoop> readLoops;
+    final List<ReadLoop> readLoops;
     private final ConditionalCalls conditions;
     private final Runnable stopThreads;
     private final Set<Thread> ownThreads = ConcurrentHashMap.newKeySet();
@@ -64,7 +63,7 @@ public final class Weft implements AutoCloseable {
     private final AtomicInteger nextReadLoop = new AtomicInteger();
     private final AtomicBoolean closing = new AtomicBoolean();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    private boolean gateway;
+    boolean gateway;
 
     Weft(List<? extends Loop> loops, List<String> seeds, History expected, long bufferBytes, Runnable stopThreads) {
         this.ownLoops = List.copyOf(loops);
@@ -96,37 +95,6 @@ public final class Weft implements AutoCloseable {
 
     public static WeftBuilder builder(String servers) {
         return new WeftBuilder(servers);
-    }
-
-    /** A client on loops that the caller runs and stops, as in a simulator. It connects when first used. */
-    public static Weft on(List<? extends Loop> loops, List<String> seeds) {
-        return new Weft(loops, seeds, History.FIRST_MET, WeftBuilder.defaultBufferBytes(), () -> {});
-    }
-
-    /** The same in a {@linkplain WeftBuilder#rack rack}. */
-    public static Weft on(List<? extends Loop> loops, List<String> seeds, String rack) {
-        return on(loops, seeds).inRack(rack);
-    }
-
-    /** A client on a node's loops. It has that node's history, and gets no answer until the node has joined. */
-    public static Weft inNode(List<? extends Loop> loops, String address) {
-        return new Weft(loops, List.of(address), History.NONE, WeftBuilder.defaultBufferBytes(), () -> {});
-    }
-
-    /** The same for a client whose readers together keep within a share of the node's memory. */
-    public static Weft inNode(List<? extends Loop> loops, String address, MemoryShare reads) {
-        Weft weft = inNode(loops, address);
-        weft.readLoops.forEach(loop -> loop.drawOn(reads));
-        weft.readLoops.forEach(loop -> loop.locate("", address));
-        return weft;
-    }
-
-    /** The same for a gateway that passes messages on as they come. Its readers see topics as users do, without what is hidden. */
-    public static Weft inGateway(List<? extends Loop> loops, String address, MemoryShare reads, MemoryShare expanded) {
-        Weft weft = inNode(loops, address, reads);
-        weft.readLoops.forEach(loop -> loop.expandWithin(expanded));
-        weft.gateway = true;
-        return weft;
     }
 
     Weft inRack(String rack) {
@@ -311,12 +279,7 @@ public final class Weft implements AutoCloseable {
         return contexts;
     }
 
-    /**
-     * For a gateway, such as a Kafka listener: under overload, each of its connections gets the share of so many clients of its user.
-     *
-     * @param clients how many have messages waiting now. It is called on this client's threads
-     */
-    public void publishFor(IntSupplier clients) {
+    void publishFor(IntSupplier clients) {
         publishLoops.forEach(loop -> loop.publishFor(clients));
     }
 

@@ -2,6 +2,7 @@ package io.weft.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -64,7 +65,7 @@ final class Control {
     private final GroupAdmin groupAdmin;
 
     Control(Loop loop, KafkaListener.Options options) {
-        Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
+        Weft weft = Internals.inNode(List.of(loop), options.nodeAddress());
         liveness = new ClusterLiveness(loop, weft.log());
         listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;

@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.client.Internals;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -37,7 +38,7 @@ record Lane(
         Producer.Context producing,
         FetchHandler.Context fetching) {
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
-        Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
+        Weft weft = Internals.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
         MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);

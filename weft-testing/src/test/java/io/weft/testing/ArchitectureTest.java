@@ -1,8 +1,11 @@
 package io.weft.testing;
 
+import static com.tngtech.archunit.base.DescribedPredicate.anyElementThat;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.weft.client.Gateway;
+import io.weft.client.Internals;
+import io.weft.client.TopicScan;
 import io.weft.client.WeftBuilder;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +86,19 @@ class ArchitectureTest {
                 .dependOnClassesThat(resideInAnyPackage(
                                 "java.net..", "java.nio.file..", "io.netty.channel..", "io.weft.protocol.net.netty..")
                         .or(belongToAnyOf(Thread.class, Executors.class, java.io.File.class)))
+                .check(WEFT);
+    }
+
+    @Test
+    void whatApplicationsUseTakesNoPartOfANode() {
+        noMethods()
+                .that()
+                .arePublic()
+                .and()
+                .areDeclaredInClassesThat(resideInAnyPackage("io.weft.client")
+                        .and(not(belongToAnyOf(Internals.class, Gateway.class, TopicScan.class))))
+                .should()
+                .haveRawParameterTypes(anyElementThat(belongToAnyOf(Loop.class, Principal.class, MemoryShare.class)))
                 .check(WEFT);
     }
 

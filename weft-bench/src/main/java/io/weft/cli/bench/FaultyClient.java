@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.cli.common.ServerOptions;
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
@@ -31,7 +32,7 @@ final class FaultyClient {
                 server.credentials(),
                 escaped -> LoggerFactory.getLogger(Bench.class).error("A task of the client failed", escaped));
         Loop loop = transport.newLoop("weft-client-0");
-        weft = Weft.on(
+        weft = Internals.on(
                 List.of(lossy ? lossy(loop) : loop), List.of(server.servers().split("\\s*,\\s*")));
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.StandardOutput;
 import io.weft.cli.common.UsageException;
+import io.weft.client.Internals;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
@@ -135,12 +136,11 @@ public final class PublishCommand implements Callable<Integer> {
     }
 
     private PublisherBuilder builder(Weft weft) {
-        PublisherBuilder builder = weft.publisher()
+        PublisherBuilder builder = Internals.timeFromProgress(weft.publisher())
                 .compression(compression)
                 .batchBytes(name == null ? BATCH_BYTES : NAMED_BATCH_BYTES)
                 .maxMessageBytes(maxBytes)
                 .deliveryTimeout(Duration.ofSeconds(timeoutSeconds))
-                .timeFromProgress()
                 .giveUpTimeout(Duration.ofSeconds(timeoutSeconds));
         return name == null ? builder : builder.name(name).acceptRepeats(trustInput);
     }

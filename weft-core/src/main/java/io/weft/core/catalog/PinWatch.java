@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.client.Internals;
 import io.weft.client.TransactionAdmin;
 import io.weft.client.Weft;
 import io.weft.core.catalog.CatalogMessages.ReportRoom;
@@ -48,7 +49,7 @@ final class PinWatch {
 
     private CompletableFuture<?> abortLargest() {
         if (client == null) {
-            client = Weft.inNode(List.of(leadership.loop()), address);
+            client = Internals.inNode(List.of(leadership.loop()), address);
             leadership.onEnd(client::closeAsync);
         }
         TransactionAdmin admin = client.admin().transactions();

@@ -3,6 +3,7 @@ package io.weft.core.topic;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static java.util.Objects.requireNonNull;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
@@ -111,7 +112,7 @@ final class DeletionCheck {
 
     private void count(List<Topic> round, LongSet held) {
         if (client == null) {
-            client = Weft.inNode(List.of(leadership.loop()), address);
+            client = Internals.inNode(List.of(leadership.loop()), address);
             leadership.onEnd(client::closeAsync);
         }
         List<Question> questions = round.stream()

@@ -3,6 +3,7 @@ package io.weft.core.topic;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
@@ -74,7 +75,7 @@ final class SizeWatch {
 
     /** One topic's bad file fails the whole question, so then each is asked about by itself. The future never fails. */
     private CompletableFuture<Void> check(List<Topic> asked) {
-        client = client == null ? Weft.inNode(List.of(leadership.loop()), address) : client;
+        client = client == null ? Internals.inNode(List.of(leadership.loop()), address) : client;
         return client.log()
                 .placesAsync(
                         AskPlaces.FRESH, asked.stream().map(SizeWatch::question).toList())

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.protocol.batch.Batches;
@@ -67,7 +68,7 @@ public final class BlockCache {
         this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8, this::nowNs);
         this.searchCache = new SearchCache(memory.share(MemoryUse.KAFKA_NOTES), 8);
         this.reads = memory.share(MemoryUse.KAFKA_READS);
-        this.weft = Weft.inNode(loops, nodeAddress, reads);
+        this.weft = Internals.inNode(loops, nodeAddress, reads);
         long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
         this.maxScans = (int) Math.max(LEAST_SCANS, Math.min(MOST_SCANS, fitting));
         this.maxBytes = maxBytes;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
+import io.weft.client.Internals;
 import io.weft.client.KafkaGroups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
@@ -336,7 +337,7 @@ public final class KafkaCoordinator {
             }
             return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create
                     ? completedFuture(null)
-                    : FencedOffsets.take(store.forUser(caller.principal()), name, listeners.selfId())
+                    : FencedOffsets.take(Internals.forUser(store, caller.principal()), name, listeners.selfId())
                             .thenAccept(taken -> hold(caller, name, taken));
         });
     }

@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +10,7 @@ public final class BusyProducers {
     private final Map<Object, Integer> batches = new HashMap<>();
 
     public BusyProducers(Weft weft) {
-        weft.publishFor(batches::size);
+        Internals.publishFor(weft, batches::size);
     }
 
     void onPublished(BatchOrigin origin) {

@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.client.Internals;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
@@ -132,8 +133,7 @@ final class PartitionWriter extends AppendQueue {
         }
         waiting = true;
         listenersAtOpen = listeners.all();
-        builder(partition.name())
-                .forUser(append.origin.user)
+        Internals.forUser(builder(partition.name()), append.origin.user)
                 .term(1)
                 .keepOutcomes(1)
                 .openAsync()

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.weft.client.Gateway;
 import io.weft.client.GroupListener;
+import io.weft.client.Internals;
 import io.weft.client.MessageView;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -102,7 +103,8 @@ final class GroupStream implements GroupListener {
         maxUncommitted = query.number("max_uncommitted", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         acceptsLoss = query.flag("accept_loss");
         builder.group(group).listener(this).stallTimeout(Deadline.PATIENCE.multipliedBy(3));
-        builder.memberName(query.name("name").orElse("http")).forClient(exchange.clientHost(), this::waitedNs);
+        builder.memberName(query.name("name").orElse("http"));
+        Internals.forClient(builder, exchange.clientHost(), this::waitedNs);
         query.number("poll_timeout_ms", 1000, Integer.MAX_VALUE)
                 .map(Duration::ofMillis)
                 .ifPresent(builder::pollTimeout);

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Host;
@@ -187,13 +188,13 @@ public final class MessagesApi {
     Weft weft() {
         if (weft == null) {
             weft = newClient();
-            weft.publishFor(shares::storingUsers);
+            Internals.publishFor(weft, shares::storingUsers);
         }
         return weft;
     }
 
     private Weft newClient() {
-        return Weft.inGateway(
+        return Internals.inGateway(
                 List.of(loop),
                 NodeSettings.address(host.settings()),
                 memory(MemoryUse.HTTP_READS),

@@ -3,6 +3,7 @@ package io.weft.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.BatchCallback;
+import io.weft.client.Internals;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
@@ -106,9 +107,8 @@ final class Publishing {
     /** A repeat creates nothing, and is refused for nothing that the first attempt has passed. */
     private CompletableFuture<Long> sendOnce(
             IdempotencyKey.Use key, List<Line> lines, Supplier<CompletableFuture<?>> createTopics) {
-        return weft.publisher()
+        return Internals.forUser(weft.publisher(), key.user())
                 .name(key.name())
-                .forUser(key.user())
                 .term(key.sequence())
                 .keepOutcomes(1)
                 .openAsync()

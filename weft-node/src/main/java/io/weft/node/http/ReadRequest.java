@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.weft.client.Bookmark;
+import io.weft.client.Internals;
 import io.weft.client.MessageView;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -148,8 +149,9 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     private ReaderBuilder builder(Weft client, Query query) {
-        ReaderBuilder builder =
-                client.reader().forUser(caller).topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
+        ReaderBuilder builder = Internals.forUser(client.reader(), caller)
+                .topics(query.all("topic"))
+                .bufferBytes(BUFFER_BYTES);
         query.all("topic").forEach(topic -> MessagesApi.require(caller, Principal.Right.READ, topic));
         if (!caller.mayAny(Principal.Right.READ)) {
             throw Problem.DENIED.because("these credentials may read no topic: ask an admin for the right");

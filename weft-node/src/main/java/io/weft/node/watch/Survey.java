@@ -1,6 +1,7 @@
 package io.weft.node.watch;
 
 import io.weft.client.GroupLag;
+import io.weft.client.Internals;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.TopicTotal;
@@ -77,7 +78,7 @@ final class Survey {
         this.loop = loop;
         this.ownAddress = ownAddress;
         sessions = new Sessions(loop, new Routes());
-        weft = Weft.inNode(List.of(loop), ownAddress);
+        weft = Internals.inNode(List.of(loop), ownAddress);
         status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
         unfitBrokers = new CachedAnswer<>(() -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS), Optional.empty());
         groups = new CachedAnswer<>(

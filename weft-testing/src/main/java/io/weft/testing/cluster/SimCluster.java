@@ -1,6 +1,7 @@
 package io.weft.testing.cluster;
 
 import io.micrometer.core.instrument.Meter;
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Settings;
@@ -166,7 +167,7 @@ public final class SimCluster {
     }
 
     public Weft client(String name, String rack) {
-        return Weft.on(List.of(clientMachine(name).newLoop()), addresses(), rack);
+        return Internals.on(List.of(clientMachine(name).newLoop()), addresses(), rack);
     }
 
     public SimMachine clientMachine(String name) {

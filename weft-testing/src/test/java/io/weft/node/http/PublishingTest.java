@@ -3,7 +3,7 @@ package io.weft.node.http;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.Weft;
+import io.weft.client.Internals;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class PublishingTest {
     private final SimCluster cluster = new SimCluster(1, 1).start();
     private final Loop loop = cluster.clientMachine("gateway").newLoop();
-    private final Publishing publishing =
-            new Publishing(Weft.on(List.of(loop), List.of(cluster.machine(1).address())), loop);
+    private final Publishing publishing = new Publishing(
+            Internals.on(List.of(loop), List.of(cluster.machine(1).address())), loop);
 
     @Test
     void aPublisherThatAnOutageHasEndedIsReplaced() {

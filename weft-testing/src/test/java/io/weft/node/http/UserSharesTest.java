@@ -4,7 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Weft;
+import io.weft.client.Internals;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -23,8 +23,8 @@ class UserSharesTest {
 
     private final SimCluster cluster = new SimCluster(1, 1).start();
     private final Loop loop = cluster.clientMachine("gateway").newLoop();
-    private final Publishing publishing =
-            new Publishing(Weft.on(List.of(loop), List.of(cluster.machine(1).address())), loop);
+    private final Publishing publishing = new Publishing(
+            Internals.on(List.of(loop), List.of(cluster.machine(1).address())), loop);
     private final UserShares shares = new UserShares(loop);
     private final Map<String, Integer> stored = new HashMap<>();
     private final List<CompletableFuture<Long>> begun = new ArrayList<>();

@@ -13,20 +13,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WebPagesTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
-            true,  POST, '',        weft.example,   false, ,            
-            true,  GET,  '',        weft.example,   false, none,        
-            true,  GET,  topic=a,   weft.example,   true,  same-origin, 
-            true,  GET,  topic=a,   localhost:7400, false, same-origin, 
-            true,  GET,  topic=a,   [::1]:7400,     false, same-origin, 
-            false, GET,  topic=a,   evil.localhost, false, same-origin, 
-            false, GET,  topic=a,   weft.example,   true,  same-site,   
-            false, GET,  topic=a,   127.0.0.1:7400, false, same-site,   
-            false, GET,  topic=a,   weft.example,   true,  cross-site,  
+            true,  POST, '',        weft.example,   false, ,
+            true,  GET,  '',        weft.example,   false, none,
+            true,  GET,  topic=a,   weft.example,   true,  same-origin,
+            true,  GET,  topic=a,   localhost:7400, false, same-origin,
+            true,  GET,  topic=a,   [::1]:7400,     false, same-origin,
+            false, GET,  topic=a,   evil.localhost, false, same-origin,
+            false, GET,  topic=a,   weft.example,   true,  same-site,
+            false, GET,  topic=a,   127.0.0.1:7400, false, same-site,
+            false, GET,  topic=a,   weft.example,   true,  cross-site,
             false, GET,  topic=a,   weft.example,   true,  ,            https://weft.example
             false, GET,  topic=a,   weft.example,   true,  same-origin, null
-            false, GET,  group=g,   weft.example,   true,  same-origin, 
-            false, GET,  gr%6fup=g, weft.example,   true,  same-origin, 
-            false, POST, topic=a,   weft.example,   true,  same-origin, 
+            false, GET,  group=g,   weft.example,   true,  same-origin,
+            false, GET,  gr%6fup=g, weft.example,   true,  same-origin,
+            false, POST, topic=a,   weft.example,   true,  same-origin,
             """)
     void onlyTheNodesOwnPageMayReadAndNoneMayChangeAnything(
             boolean passes, String method, String query, String host, boolean hasTls, String site, String origin) {

@@ -2,6 +2,7 @@ package io.weft.testing.access;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;
@@ -88,7 +89,7 @@ class UnequalRightsTest {
     private Weft client(Principal rights) {
         machine.actAs(rights);
         machine.actAs(NARROW, scene.cluster.machine(scene.relays.get(0)));
-        return Weft.on(
+        return Internals.on(
                 List.<Loop>of(machine.newLoop()),
                 List.of(scene.cluster.machine(1).address()));
     }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.OutcomeUnknownException;
 import io.weft.client.Publisher;
@@ -82,7 +83,7 @@ class HistoryTest {
     @ParameterizedTest
     @EnumSource
     void aClientThatNamesNoHistoryIsNeverAcknowledgedFalsely(Ending ending) {
-        Weft unbound = Weft.inNode(
+        Weft unbound = Internals.inNode(
                 List.of(cluster.clientMachine("old").newLoop()),
                 cluster.machine(1).address());
         backUp();
@@ -101,7 +102,7 @@ class HistoryTest {
 
     @Test
     void aRecoveryEndsEvenThePublishersThatItKept() {
-        Weft unbound = Weft.inNode(
+        Weft unbound = Internals.inNode(
                 List.of(cluster.clientMachine("old").newLoop()),
                 cluster.machine(1).address());
         Publisher old = cluster.await(unbound.publisher().name("n").openAsync());
@@ -134,8 +135,9 @@ class HistoryTest {
             assertThat(cluster.await(send(publisher, "on"))).isEqualTo(i);
             cluster.world().run(ofSeconds(1));
         }
-        assertThat(cluster.await(Weft.on(List.of(cluster.clientMachine("fresh").newLoop()), List.of("n2:7400"))
-                        .historyAsync()))
+        assertThat(cluster.await(
+                        Internals.on(List.of(cluster.clientMachine("fresh").newLoop()), List.of("n2:7400"))
+                                .historyAsync()))
                 .isEqualTo(before);
     }
 

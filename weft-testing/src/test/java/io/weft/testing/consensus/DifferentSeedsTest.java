@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +44,8 @@ class DifferentSeedsTest {
     /** The positions that one message gets at each of some nodes. */
     private static List<Long> publishAt(SimCluster cluster, Integer... nodes) {
         List<CompletableFuture<Long>> positions = List.of(nodes).stream()
-                .map(node -> Weft.on(List.of(cluster.clientMachine("at" + node).newLoop()), List.of(seeds(node)))
+                .map(node -> Internals.on(
+                                List.of(cluster.clientMachine("at" + node).newLoop()), List.of(seeds(node)))
                         .publisher()
                         .openAsync()
                         .thenCompose((Publisher publisher) -> publisher.publish("t", new byte[1])))

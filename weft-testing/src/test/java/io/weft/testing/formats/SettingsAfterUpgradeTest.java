@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
@@ -39,7 +40,7 @@ class SettingsAfterUpgradeTest {
     @Test
     void anAdminsLongerTimeCountsAtOnce() throws IOException {
         SimCluster cluster = upgraded("relay", true, "100s");
-        Weft operator = Weft.on(List.of(cluster.clientMachine("admin").newLoop()), List.of("n1:7400"));
+        Weft operator = Internals.on(List.of(cluster.clientMachine("admin").newLoop()), List.of("n1:7400"));
         cluster.await(operator.admin().changeSettings(Map.of("retention.time", "1h")));
         cluster.world().run(ofSeconds(90));
         assertThat(messagesKept(cluster)).isPositive();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.Admin;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
+import io.weft.client.Internals;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Service;
@@ -95,7 +96,7 @@ class UpgradeStepsTest {
         List.of(2, 3).forEach(id -> cluster.machine(id).speakRelease(5));
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
-        List<Weft> clients = Stream.generate(() -> Weft.inNode(
+        List<Weft> clients = Stream.generate(() -> Internals.inNode(
                         List.of(cluster.machine(1).host().newLoop("own")),
                         cluster.machine(1).address()))
                 .limit(4)
@@ -159,7 +160,7 @@ class UpgradeStepsTest {
         cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
-        Admin admin = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"))
+        Admin admin = Internals.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"))
                 .admin();
         cluster.await(admin.drain(3));
         cluster.world().run(Duration.ofSeconds(15));

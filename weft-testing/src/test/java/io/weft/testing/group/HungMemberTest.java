@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
+import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.WeftException;
@@ -125,7 +126,7 @@ class HungMemberTest {
     @Test
     void aGatewayThatPollsForAHungClientIsDropped() {
         AtomicLong idleNs = new AtomicLong();
-        member("gateway", builder -> builder.forClient("10.1.2.3", idleNs::get));
+        member("gateway", builder -> Internals.forClient(builder, "10.1.2.3", idleNs::get));
         member("standby", builder -> builder);
         assertThat(activities().get(0).host()).isEqualTo("10.1.2.3");
 

@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
 import io.weft.kafka.ClusterLiveness;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -26,7 +26,8 @@ class ClusterLivenessTest {
         Loop loop = machine.newLoop();
         ClusterLiveness liveness = new ClusterLiveness(
                 loop,
-                Weft.on(List.of(loop), List.of(cluster.machine(1).address())).log());
+                Internals.on(List.of(loop), List.of(cluster.machine(1).address()))
+                        .log());
         cluster.world().run(ofSeconds(2));
 
         machine.pause();

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Internals;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
@@ -39,7 +40,7 @@ class GroupExpiryTest {
     private Function<OffsetCommitRequestData, CompletableFuture<?>> startListener() {
         SimHost host = Objects.requireNonNull(cluster.machine(1).host());
         Loop loop = host.newLoop("kafka");
-        Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
+        Weft weft = Internals.on(List.of(loop), List.of(cluster.machine(1).address()));
         KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
                 weft.groups(),

@@ -2,6 +2,7 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -82,7 +83,7 @@ class LargeTopicTableTest {
 
     private TopicTable startListener() {
         return new TopicTable(
-                loop, Weft.on(List.of(loop), List.of(cluster.machine(1).address())), 1);
+                loop, Internals.on(List.of(loop), List.of(cluster.machine(1).address())), 1);
     }
 
     private static List<String> names(int from, int to) {

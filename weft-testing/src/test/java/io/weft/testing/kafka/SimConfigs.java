@@ -2,6 +2,7 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -44,7 +45,7 @@ final class SimConfigs {
     SimConfigs(SimCluster cluster, int node, SharedSettings settings) {
         this.cluster = cluster;
         this.loop = Objects.requireNonNull(cluster.machine(node).host()).newLoop("kafka");
-        Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(node).address()));
+        Weft weft = Internals.on(List.of(loop), List.of(cluster.machine(node).address()));
         TopicTable table = new TopicTable(loop, weft, node);
         this.topics = new TopicRequests(table, new TopicIds(table, () -> LeaderEpochs.NONE), () -> settings);
         this.configs = new ConfigRequests(table, () -> settings);

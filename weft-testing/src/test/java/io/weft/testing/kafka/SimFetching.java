@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Lineage.Ancestor;
@@ -93,7 +94,7 @@ public final class SimFetching {
         host = Objects.requireNonNull(cluster.machine(id).host());
         Loop loop = host.newLoop("kafka");
         String address = cluster.machine(id).address();
-        weft = Weft.inNode(List.of(loop), address);
+        weft = Internals.inNode(List.of(loop), address);
         TopicTable topics = new TopicTable(loop, weft, id);
         Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);

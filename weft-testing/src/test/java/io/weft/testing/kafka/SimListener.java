@@ -3,6 +3,7 @@ package io.weft.testing.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 
+import io.weft.client.Internals;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -52,7 +53,7 @@ final class SimListener {
         this.cluster = cluster;
         SimHost host = Objects.requireNonNull(cluster.machine(node).host());
         loop = host.newLoop("kafka");
-        weft = Weft.on(List.of(loop), List.of(cluster.machine(node).address()));
+        weft = Internals.on(List.of(loop), List.of(cluster.machine(node).address()));
         listeners = new Listeners(loop, weft, node);
         long none = Long.MAX_VALUE;
         SharedSettings settings = new SharedSettings(1, 1, none, none, none, none, 1 << 20);

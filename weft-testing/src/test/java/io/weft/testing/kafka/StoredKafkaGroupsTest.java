@@ -3,6 +3,7 @@ package io.weft.testing.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -158,7 +159,7 @@ class StoredKafkaGroupsTest {
     private void startCoordinator() {
         SimHost host = Objects.requireNonNull(cluster.machine(1).host());
         loop = host.newLoop("kafka");
-        Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
+        Weft weft = Internals.on(List.of(loop), List.of(cluster.machine(1).address()));
         TopicTable topics = new TopicTable(loop, weft, 1);
         PartitionExtents extents = new PartitionExtents(loop, weft.log(), topics, () -> LeaderEpochs.NONE);
         Listeners listeners = new Listeners(loop, weft, 1);

@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.client.Internals;
 import io.weft.client.LostException;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Connection;
@@ -215,7 +216,7 @@ class OverloadTest {
     void aGatewayGetsAShareForEachOfItsClients(long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, 0);
         Weft gateway = thin.cluster.client("gateway");
-        gateway.publishFor(() -> 20);
+        Internals.publishFor(gateway, () -> 20);
         List<Sender> behind = Sender.open(thin.cluster, gateway.publisher().bufferBytes(64L * BATCH_BYTES), 20);
         List<Sender> direct = thin.open(20, machine -> {}, builder -> builder.bufferBytes(64L * BATCH_BYTES));
         thin.offer(behind, 3e7, ofSeconds(10));

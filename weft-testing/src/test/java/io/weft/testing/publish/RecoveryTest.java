@@ -5,6 +5,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
@@ -116,7 +117,7 @@ class RecoveryTest {
         double batchesPerS = BROKERS * BATCHES_PER_S_FOR_EACH_BROKER;
         for (int i = 0; i < CLIENTS; i++) {
             SimMachine machine = cluster.clientMachine("app" + i);
-            clients.add(Weft.on(List.of(machine.newLoop()), seeds));
+            clients.add(Internals.on(List.of(machine.newLoop()), seeds));
             wires.put(machine, new Wire(batchesPerS * BATCH_BYTES / CLIENTS / SHARE_OF_CLIENTS_LINKS));
             senders.addAll(Sender.open(cluster, clients.get(i).publisher(), PUBLISHERS_OF_EACH_CLIENT));
         }

@@ -3,6 +3,7 @@ package io.weft.testing.read;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.Weft;
 import io.weft.protocol.feed.Filter;
@@ -219,7 +220,7 @@ class OverloadedReadersTest {
                                 && scene.cluster.world().random().nextInt(20) == 0
                         ? Verdict.delay(LATE)
                         : Verdict.DELIVER);
-        Weft weft = Weft.on(
+        Weft weft = Internals.on(
                 List.of(machine.newLoop()), List.of(scene.cluster.machine(2).address()));
 
         App app = new App(

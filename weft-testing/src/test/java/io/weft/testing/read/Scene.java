@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.BatchCallback;
+import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
@@ -143,7 +144,7 @@ public final class Scene {
         SimMachine machine = cluster.clientMachine(name);
         Weft weft = clients.computeIfAbsent(
                 name,
-                unused -> Weft.on(
+                unused -> Internals.on(
                         List.<Loop>of(machine.newLoop(), machine.newLoop(), machine.newLoop()),
                         cluster.machines().stream().map(SimMachine::address).toList(),
                         rack));

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Admin;
+import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.consensus.NewLog;
 import io.weft.core.recovery.Backup;
@@ -52,7 +53,7 @@ class VoterChangesTest {
         List.of(1, 2, 4, 5).forEach(cluster::start);
         cluster.world().run(ofSeconds(3));
         SimMachine operator = cluster.clientMachine("operator");
-        Admin admin = Weft.on(
+        Admin admin = Internals.on(
                         List.of(operator.newLoop()), List.of(cluster.machine(2).address()))
                 .admin();
 

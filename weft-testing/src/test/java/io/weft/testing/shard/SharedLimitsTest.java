@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Groups;
+import io.weft.client.Internals;
 import io.weft.client.TopicAdmin;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.memory.MemoryUse;
@@ -64,7 +65,7 @@ class SharedLimitsTest {
         SimCluster cluster = new SimCluster(1, 0).set("shards", "1").set("shard.checkpoint.time", "500ms");
         cluster.machine(1).limitMemory(MemoryUse.GROUPS, 100_000);
         Groups groups = cluster.start().client("listener").groups();
-        IntPredicate greedy = i -> creates(cluster, groups.forUser(new User(7)), "job-" + i);
+        IntPredicate greedy = i -> creates(cluster, Internals.forUser(groups, new User(7)), "job-" + i);
         long made = IntStream.range(0, 200).takeWhile(greedy).count();
         cluster.world().run(ofSeconds(3));
         cluster.machine(1).kill();
@@ -73,7 +74,8 @@ class SharedLimitsTest {
 
         assertThat(made).isBetween(50L, 199L);
         assertThat(greedy.test(200)).isFalse();
-        assertThat(creates(cluster, groups.forUser(new User(9)), "shop")).isTrue();
+        assertThat(creates(cluster, Internals.forUser(groups, new User(9)), "shop"))
+                .isTrue();
         IntStream.range(0, 5).forEach(i -> cluster.await(groups.deleteAsync("job-" + i)));
         assertThat(greedy.test(200)).isTrue();
     }
