@@ -1,5 +1,7 @@
 package io.weft.client;
 
+import io.weft.client.publish.Options;
+import io.weft.client.publish.PublishLoop;
 import io.weft.client.publish.RelaySender;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
@@ -9,10 +11,13 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.publish.Stamps;
+import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -58,6 +63,23 @@ public final class Gateway {
     /** Fails as {@code FENCED} unless the identity is a name's current one, and as {@code DENIED} unless it is this client's user's. */
     public static CompletableFuture<?> checkOwner(Weft weft, long publisher) {
         return weft.ask(NameNote.read(publisher));
+    }
+
+    public static <R> CompletableFuture<R> ask(Weft weft, TransactionMessages.TransactionRequest<R> request) {
+        return weft.ask(request);
+    }
+
+    /** A publisher under an identity that a transactor's shard has issued. Its settings must have a name, which is not opened. */
+    public static CompletableFuture<Publisher> adopt(Weft weft, PublisherBuilder settings, long identity) {
+        Options options = settings.options();
+        PublishLoop home = weft.nextPublishLoop();
+        return Weft.start(
+                home.loop(),
+                (onOpened, onFailure) -> home.adopt(
+                        options,
+                        new Opened(identity, TimeUnit.DAYS.toNanos(1), 0, List.of(), false),
+                        pipeline -> onOpened.accept(new Publisher(weft, home.loop(), options, pipeline)),
+                        onFailure));
     }
 
     public static RelaySender newRelaySender(Weft weft) {

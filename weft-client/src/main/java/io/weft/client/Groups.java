@@ -20,6 +20,7 @@ import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.MemberReports;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.transaction.HoldOffsets;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
@@ -291,6 +292,11 @@ public final class Groups {
 
     public CompletableFuture<Long> fenceAsync(String group) {
         return ask(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
+    }
+
+    /** For the Kafka listener: has a group hold offsets for transactions, in turn with this client's commits. */
+    public CompletableFuture<Void> holdOffsetsAsync(HoldOffsets request) {
+        return turns.take(checkName(request.group()), () -> ask(request).thenAccept(done -> {}));
     }
 
     /** False if there is no such group, or it has only named offsets. */

@@ -24,6 +24,12 @@ public final class KafkaGroups {
     /** Its offset is the generation, and its note has each member's id and number of partitions. */
     public static final String OWNERS = "#owners";
 
+    /**
+     * It is never stored. A group that holds offsets for open transactions is described with it, and its note has their names, with spaces
+     * between. A write that removes it waits until all of those have been decided.
+     */
+    public static final String PENDING = "#pending";
+
     /** Every write by a listener sets this. */
     public static final String IDLE = "#idle";
 
@@ -125,5 +131,12 @@ public final class KafkaGroups {
             });
         }
         return committed;
+    }
+
+    /** Makes a write wait until the group holds nothing for a transaction. See {@link #PENDING}. */
+    public static Map<String, Offset> afterTransactions(Map<String, Offset> write) {
+        Map<String, Offset> all = new HashMap<>(write);
+        all.put(PENDING, new Offset(-1, ""));
+        return all;
     }
 }

@@ -6,8 +6,11 @@ import io.weft.protocol.wire.MalformedException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -22,6 +25,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -58,6 +63,13 @@ final class Apis {
             Map.entry(ApiKeys.ALTER_CONFIGS, 2),
             Map.entry(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 1),
             Map.entry(ApiKeys.INIT_PRODUCER_ID, 4),
+            Map.entry(ApiKeys.ADD_PARTITIONS_TO_TXN, 3),
+            Map.entry(ApiKeys.ADD_OFFSETS_TO_TXN, 3),
+            Map.entry(ApiKeys.TXN_OFFSET_COMMIT, 3),
+            Map.entry(ApiKeys.END_TXN, 3),
+            Map.entry(ApiKeys.LIST_TRANSACTIONS, 1),
+            Map.entry(ApiKeys.DESCRIBE_TRANSACTIONS, 0),
+            Map.entry(ApiKeys.DESCRIBE_PRODUCERS, 0),
             Map.entry(ApiKeys.DESCRIBE_CONFIGS, 4),
             Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
             Map.entry(ApiKeys.DELETE_GROUPS, 2),
@@ -99,6 +111,12 @@ final class Apis {
             return commit.topics().stream().map(OffsetCommitRequestTopic::name);
         } else if (request instanceof OffsetDeleteRequestData delete) {
             return delete.topics().stream().map(OffsetDeleteRequestTopic::name);
+        } else if (request instanceof AddPartitionsToTxnRequestData add) {
+            return add.v3AndBelowTopics().stream().map(AddPartitionsToTxnTopic::name);
+        } else if (request instanceof TxnOffsetCommitRequestData commit) {
+            return commit.topics().stream().map(TxnOffsetCommitRequestTopic::name);
+        } else if (request instanceof DescribeProducersRequestData describe) {
+            return describe.topics().stream().map(DescribeProducersRequestData.TopicRequest::name);
         }
         return Stream.of();
     }
@@ -127,17 +145,22 @@ final class Apis {
                 }
             }
         }
+        if (request instanceof AddPartitionsToTxnRequestData add) {
+            return add.v3AndBelowTopics().stream()
+                    .anyMatch(topic ->
+                            topic.partitions().stream().anyMatch(index -> !topics.takes(topic.name(), index, 0)));
+        }
         return request instanceof OffsetCommitRequestData commit
                 && commit.topics().stream()
                         .anyMatch(topic -> topic.partitions().stream()
                                 .anyMatch(partition -> !topics.takes(topic.name(), partition.partitionIndex(), 0)));
     }
 
-    /** What is reserved for a small request that reads stored groups, or 0 for any other. */
+    /** What is reserved for a small request that reads stored groups or producers, or 0 for any other. */
     static int lookupBytes(ApiKeys api) {
         return switch (api) {
             case OFFSET_FETCH -> 256 << 10;
-            case DESCRIBE_GROUPS, LIST_GROUPS -> 2 << 20;
+            case DESCRIBE_GROUPS, LIST_GROUPS, LIST_TRANSACTIONS, DESCRIBE_TRANSACTIONS, DESCRIBE_PRODUCERS -> 2 << 20;
             default -> 0;
         };
     }

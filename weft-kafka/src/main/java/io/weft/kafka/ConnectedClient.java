@@ -419,7 +419,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         if (request.data() instanceof ProduceRequestData produce) {
             producer.onRefused(produce);
         }
-        ApiMessage response = Refusals.of(request, cause, peer.software());
+        ApiMessage response = Refusals.of(request, cause);
         if (response == null) {
             throw new CompletionException(cause);
         }

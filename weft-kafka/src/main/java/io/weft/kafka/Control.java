@@ -20,8 +20,10 @@ import io.weft.kafka.topic.RecordDeletion;
 import io.weft.kafka.topic.TopicIds;
 import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.kafka.transaction.TransactionListings;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.transaction.TransactionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -31,16 +33,21 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -63,6 +70,7 @@ final class Control {
     private final KafkaCoordinator coordinator;
     private final Offsets offsets;
     private final GroupAdmin groupAdmin;
+    private final TransactionListings transactions;
 
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Internals.inNode(List.of(loop), options.nodeAddress());
@@ -89,6 +97,7 @@ final class Control {
                 new PartitionExtents(loop, weft.log(), topics, options.epochs()),
                 options.epochs());
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
+        transactions = new TransactionListings(loop, weft, listeners, topics);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);
         loop.execute(new Takeovers(loop, weft.groups(), coordinator, listeners)::start);
     }
@@ -96,6 +105,12 @@ final class Control {
     /** From any thread. */
     CompletableFuture<ApiMessage> handle(Caller caller, AbstractRequest request) {
         return Futures.on(loop, () -> route(caller, request));
+    }
+
+    /** From any thread. */
+    CompletableFuture<TxnOffsetCommitResponseData> hold(
+            Caller caller, TxnOffsetCommitRequestData request, TransactionId transaction, long ticket) {
+        return Futures.on(loop, () -> offsets.hold(caller, request, transaction, ticket));
     }
 
     private CompletableFuture<? extends ApiMessage> route(Caller caller, AbstractRequest request) {
@@ -121,6 +136,9 @@ final class Control {
             case LIST_GROUPS -> groupAdmin.list(caller, (ListGroupsRequestData) data);
             case DESCRIBE_GROUPS -> groupAdmin.describe(caller, (DescribeGroupsRequestData) data);
             case DELETE_GROUPS -> groupAdmin.delete(caller, (DeleteGroupsRequestData) data);
+            case LIST_TRANSACTIONS -> transactions.list(caller, (ListTransactionsRequestData) data);
+            case DESCRIBE_TRANSACTIONS -> transactions.describe(caller, (DescribeTransactionsRequestData) data);
+            case DESCRIBE_PRODUCERS -> transactions.producers(caller, (DescribeProducersRequestData) data);
             case CONSUMER_GROUP_HEARTBEAT ->
                 throw Errors.UNSUPPORTED_VERSION.exception(
                         "Weft does not offer this protocol: set group.protocol=classic");

@@ -9,6 +9,7 @@ import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.FetchHandler;
 import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.produce.Producer;
+import io.weft.kafka.transaction.TransactionSession;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -25,6 +26,7 @@ final class Dispatcher {
     private final LateChanges lateChanges;
     private final Producer producer;
     private final FetchHandler fetchHandler;
+    private final TransactionSession transactions;
     private @Nullable CompletableFuture<?> inControl;
     private boolean closed;
 
@@ -33,6 +35,8 @@ final class Dispatcher {
         this.lateChanges = new LateChanges(lane, peer);
         this.producer = producer;
         this.fetchHandler = fetchHandler;
+        this.transactions = new TransactionSession(
+                lane.loop(), lane.producing().weft(), lane.control().topics, lane.control()::hold);
     }
 
     CompletableFuture<ByteBuf> answer(Caller caller, AbstractRequest request, Function<ApiMessage, ByteBuf> encode) {
@@ -49,6 +53,10 @@ final class Dispatcher {
             return new OffsetFinder(lane.fetching(), caller).find(list).thenApply(encode);
         } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
             return EpochEnds.find(lane.fetching(), caller.principal(), ends).thenApply(encode);
+        }
+        CompletableFuture<? extends ApiMessage> ofTransaction = transactions.answer(caller, request.data());
+        if (ofTransaction != null) {
+            return ofTransaction.thenApply(encode);
         } else if (request.data() instanceof InitProducerIdRequestData init) {
             return producer.newId(caller, init).thenApply(encode);
         }

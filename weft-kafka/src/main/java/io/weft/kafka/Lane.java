@@ -44,6 +44,7 @@ record Lane(
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
         MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
         RequestQueue queue = new RequestQueue(loop, new Budget(loop, requests, 2 * options.threads()));
+        PartitionExtents extents = new PartitionExtents(loop, log, control.topics, options.epochs());
         return new Lane(
                 loop,
                 control,
@@ -59,6 +60,7 @@ record Lane(
                         IssuedIds.of(weft, options.history()),
                         control.listeners,
                         control.topics,
+                        extents,
                         new Unpacker(),
                         cache.produced(),
                         new Budget(loop, requests, 2 * options.threads()),
@@ -68,7 +70,7 @@ record Lane(
                 new FetchHandler.Context(
                         loop,
                         log,
-                        new PartitionExtents(loop, log, control.topics, options.epochs()),
+                        extents,
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),

@@ -1,10 +1,8 @@
 package io.weft.kafka;
 
 import io.weft.client.WeftException;
-import io.weft.kafka.common.Software;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -23,7 +21,7 @@ final class Refusals {
     private Refusals() {}
 
     /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
-    static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, Software software) {
+    static @Nullable ApiMessage of(AbstractRequest request, Throwable cause) {
         if (cause instanceof WeftException && request.apiKey() == ApiKeys.LIST_OFFSETS) {
             // librdkafka can take a refused earliest offset for the latest. After a close it asks for both again.
             return null;
@@ -40,10 +38,6 @@ final class Refusals {
             return null;
         } else if (response.data() instanceof FindCoordinatorResponseData find) {
             find.setErrorMessage(told.getMessage());
-            if (software == Software.PERHAPS_LIBRDKAFKA && told instanceof UnsupportedVersionException) {
-                // It retries all else until its timeout. Java's client would hide the message of this one.
-                find.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-            }
         } else if (response.data() instanceof ConsumerGroupHeartbeatResponseData heartbeat) {
             heartbeat.setErrorMessage(told.getMessage());
         }
@@ -68,8 +62,9 @@ final class Refusals {
 
     private static Errors retried(AbstractRequest request) {
         return switch (request.apiKey()) {
-            case FETCH, OFFSET_FOR_LEADER_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case OFFSET_COMMIT, OFFSET_DELETE, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            case FETCH, OFFSET_FOR_LEADER_EPOCH, DESCRIBE_PRODUCERS -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case OFFSET_COMMIT, OFFSET_DELETE, LIST_GROUPS, LIST_TRANSACTIONS, DESCRIBE_TRANSACTIONS ->
+                Errors.COORDINATOR_LOAD_IN_PROGRESS;
             default -> Errors.REQUEST_TIMED_OUT;
         };
     }

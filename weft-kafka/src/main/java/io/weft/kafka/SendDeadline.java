@@ -51,10 +51,15 @@ final class SendDeadline {
             in.skipBytes(Integer.BYTES);
             int clientIdBytes = Math.max(0, in.readShort());
             in.skipBytes(clientIdBytes);
-            // A flexible version has no tagged fields and then a null, in a byte each.
-            int noTransaction = version >= FIRST_FLEXIBLE_VERSION ? 0 : -1;
-            if (version >= FIRST_TRANSACTIONAL_VERSION && in.readShort() != noTransaction) {
-                return 0;
+            if (version >= FIRST_FLEXIBLE_VERSION) {
+                if (in.readByte() != 0) {
+                    return 0; // The header has tagged fields.
+                }
+                // The length of the transactional id plus one, which takes two bytes at most.
+                int low = in.readByte();
+                in.skipBytes(Math.max(0, (low < 0 ? (low & Byte.MAX_VALUE) | in.readUnsignedByte() << 7 : low) - 1));
+            } else if (version >= FIRST_TRANSACTIONAL_VERSION) {
+                in.skipBytes(Math.max(0, in.readShort()));
             }
             short acks = in.readShort();
             return acks == 0 ? 0 : in.readInt();

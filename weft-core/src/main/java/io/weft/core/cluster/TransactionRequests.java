@@ -6,6 +6,7 @@ import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;
 import io.weft.protocol.transaction.TransactionMessages.TransactionEnd;
 import io.weft.protocol.transaction.TransactionMessages.TransactorState;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -35,11 +36,13 @@ public final class TransactionRequests {
     @Tag(0x7C0D3F19)
     public record AskDecision(TransactionId id, long principal, boolean abort) implements Request<TransactionStatus> {}
 
-    public record TransactionStatus(boolean open, boolean committed) {}
+    public record TransactionStatus(
+            boolean open, boolean committed, @Added long[] tickets) {}
 
-    /** A transactor's shard tells a group's that a transaction has been committed. */
+    /** A transactor's shard tells a group's that a transaction has been committed, and with which of the offsets that it holds. */
     @Tag(0x0B6E72D4)
-    public record ApplyPending(String group, TransactionId id) implements GroupRequest<Done> {}
+    public record ApplyPending(
+            String group, TransactionId id, @Added long[] tickets) implements GroupRequest<Done> {}
 
     /**
      * The leader waits for the transactions that may have staged a batch for topics which are being deleted. It fails as unavailable while

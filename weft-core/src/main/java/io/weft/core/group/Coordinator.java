@@ -5,6 +5,7 @@ import io.weft.core.cluster.ShardRouter;
 import io.weft.core.cluster.TransactionRequests.ApplyPending;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant;
+import io.weft.core.shard.Tenant.Owned;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -38,6 +39,7 @@ import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
+import io.weft.protocol.transaction.HoldOffsets;
 import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
@@ -137,6 +139,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, CommitPassing.class, members::commit);
         route(routes, lane, PrepareCommit.class, members::prepare);
         route(routes, lane, ApplyPending.class, members::applyPending);
+        route(routes, lane, HoldOffsets.class, PendingOffsets::hold);
         route(routes, lane, NoteDelivery.class, members::note);
         route(routes, lane, ReleaseSlots.class, members::release);
         route(routes, lane, FinishMember.class, members::finish);
@@ -176,6 +179,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                     || request instanceof CommitLimited
                     || request instanceof CommitPassing
                     || request instanceof PrepareCommit
+                    || request instanceof HoldOffsets
                     || request instanceof CommitOffsets;
             if (bucket == null || (commits && lane.isShortOfSpace())) {
                 refuseForNow(lane, reply);
@@ -290,7 +294,9 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     private static GroupState describe(Owned<GroupTable> bucket, DescribeGroup describe) {
-        return existing(bucket, describe.group()).state();
+        return bucket.state()
+                .pendingOffsets()
+                .describe(describe.group(), existing(bucket, describe.group()).state());
     }
 
     private static void list(Lane<GroupTable> lane, ListBuckets request, Reply<GroupNames> reply) {
@@ -328,7 +334,8 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     static void record(Owned<GroupTable> bucket, Change change) {
-        if (bucket.state().pending().holdsBack(change)) {
+        if (bucket.state().pending().holdsBack(change)
+                || bucket.state().pendingOffsets().holdsBack(change)) {
             throw PendingCommits.waiting(change.group());
         }
         byte[] record = GroupTable.encode(change);

@@ -39,6 +39,7 @@ import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.transaction.HoldOffsets;
 import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -86,6 +87,7 @@ public final class GroupRoutes {
         front.onRequest(CommitSlots.class, routes::commit);
         front.onRequest(CommitPassing.class, routes::commitPassing);
         front.onRequest(PrepareCommit.class, routes::prepare);
+        front.onRequest(HoldOffsets.class, routes::hold);
         routes.forward(ReleaseSlots.class);
         routes.forward(FinishMember.class);
         routes.forward(NoteDelivery.class);
@@ -169,6 +171,14 @@ public final class GroupRoutes {
         ask(cluster, Right.GROUP, asked.from(reply.session().connection().principal()), reply, reply::send);
     }
 
+    private void hold(Cluster cluster, HoldOffsets asked, Reply<Done> reply) {
+        if (reply.session().connection().principal() == Principal.TRUSTED) {
+            ask(cluster, Right.GROUP, asked, reply, reply::send);
+        } else {
+            reply.fail(Failure.Code.DENIED, "only a Kafka listener may ask this");
+        }
+    }
+
     private void commitPassing(Cluster cluster, CommitPassing asked, Reply<Done> reply) {
         ask(
                 cluster,
@@ -215,6 +225,7 @@ public final class GroupRoutes {
         List<GroupMessages.Offset> seen = state.offsets().stream()
                 .filter(offset -> SlotMarks.topicOf(offset).stream().allMatch(sees))
                 .filter(offset -> !hidden.contains(offset.name())
+                        && !offset.name().equals(KafkaGroups.PENDING)
                         && (hidden.isEmpty() || !offset.name().equals(KafkaGroups.ROSTER)))
                 .toList();
         return new GroupState(

@@ -3,6 +3,7 @@ package io.weft.core.group;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.client.KafkaGroups;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
 import io.weft.protocol.feed.Slots;
@@ -73,6 +74,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private final SortedMap<String, Group> groups = new TreeMap<>();
     private final DeletedFences deleted = new DeletedFences();
     private final PendingCommits pending = new PendingCommits();
+    private final PendingOffsets pendingOffsets = new PendingOffsets();
     private final SortedMap<String, Group> withMembers = new TreeMap<>();
     private int groupsMemoryBytes;
     private final Map<Long, Integer> memoryByUser = new HashMap<>();
@@ -97,7 +99,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             @Added List<OwnGroup> owned,
             @Added List<Uncommitted.Saved> uncommitted,
             @Added List<PrepareCommit> pending,
-            @Added List<Ranges.Saved> ranges) {}
+            @Added List<Ranges.Saved> ranges,
+            @Added List<PendingOffsets.OffsetsHeld> pendingOffsets) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -147,6 +150,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return pending;
     }
 
+    PendingOffsets pendingOffsets() {
+        return pendingOffsets;
+    }
+
     long revision() {
         return revision;
     }
@@ -172,7 +179,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public int memoryBytes() {
-        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deleted.bytes() + pending.bytes();
+        return groupsMemoryBytes
+                + ENTRY_BYTES * deleted.size()
+                + deleted.bytes()
+                + pending.bytes()
+                + pendingOffsets.bytes();
     }
 
     int bytesOf(long user) {
@@ -194,11 +205,29 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     @Override
     public void apply(byte[] record) {
         PendingCommits.Step step = PendingCommits.decode(record);
-        if (step != null) {
+        if (step instanceof PendingOffsets.OffsetsHeld held) {
+            pendingOffsets.apply(held);
+        } else if (step instanceof PendingOffsets.OffsetsDecided decided) {
+            pendingOffsets.apply(decided, offsets -> storeHeld(decided.group(), offsets));
+        } else if (step != null) {
             pending.apply(step, this);
-            return;
+        } else {
+            Change change = decode(record);
+            if (change instanceof CommitOffsets commit) {
+                pendingOffsets.onCommit(commit);
+            }
+            apply(change);
         }
-        Change change = decode(record);
+    }
+
+    /** The group is in use, whatever a sweep has found while the offsets were held. */
+    private void storeHeld(String name, List<GroupMessages.Offset> offsets) {
+        List<GroupMessages.Offset> all = new ArrayList<>(offsets);
+        all.add(new GroupMessages.Offset(KafkaGroups.IDLE, 0, ""));
+        apply(new CommitOffsets(name, fence(name), all, revision));
+    }
+
+    private void apply(Change change) {
         if (change instanceof ShareFences) {
             deleted.share();
             return;
@@ -284,6 +313,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     @Override
     public List<String> cutAt(long position, ToLongFunction<String> highestOffset) {
         pending.clear();
+        pendingOffsets.clear();
         List<String> dropped = new ArrayList<>();
         for (String name : List.copyOf(groups.keySet())) {
             Group group = Objects.requireNonNull(groups.get(name));
@@ -325,7 +355,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 || !uncommitted.isEmpty()
                 || !finished.isEmpty()
                 || !owned.isEmpty()
-                || pending.bytes() > 0;
+                || pending.bytes() + pendingOffsets.bytes() > 0;
         out.writeByte(hasExtras ? EXTRAS_VERSION : PACKED_VERSION);
         out.writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
@@ -334,7 +364,14 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             Wire.write(
                     out,
                     Extras.class,
-                    new Extras(deleted.isShared(), finished, owned, uncommitted, pending.all(), ranges));
+                    new Extras(
+                            deleted.isShared(),
+                            finished,
+                            owned,
+                            uncommitted,
+                            pending.all(),
+                            ranges,
+                            pendingOffsets.all()));
         }
     }
 
@@ -359,6 +396,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 addMemory(saved.group(), 1);
             }
             extras.pending().forEach(commit -> pending.apply(new PendingCommits.Held(commit), this));
+            extras.pendingOffsets().forEach(pendingOffsets::apply);
             for (Ranges.Saved saved : extras.ranges()) {
                 addMemory(saved.group(), -1);
                 existingOrNew(saved.group()).roster.useRanges(saved.vacated());
@@ -395,6 +433,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         due.removeIf(pending::holdsBack);
         due.forEach(change -> bucket.record(encode(change)));
         pending.onTick(bucket);
+        pendingOffsets.onTick(bucket);
     }
 
     private static boolean forgets(CommitOffsets commit, Group group) {

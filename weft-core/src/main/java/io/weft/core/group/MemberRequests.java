@@ -96,6 +96,7 @@ final class MemberRequests {
 
     Done applyPending(Owned<GroupTable> bucket, ApplyPending apply) {
         bucket.state().pending().decide(bucket, apply.group(), apply.id(), true);
+        bucket.state().pendingOffsets().decide(bucket, apply.group(), apply.id(), apply.tickets());
         return DONE;
     }
 

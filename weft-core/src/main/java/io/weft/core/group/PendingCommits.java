@@ -39,7 +39,7 @@ final class PendingCommits {
     private int bytes;
 
     /** What the {@link GroupTable} stores besides changes of groups. */
-    sealed interface Step {
+    sealed interface Step permits Held, Decided, PendingOffsets.OffsetsHeld, PendingOffsets.OffsetsDecided {
         String group();
     }
 
@@ -78,7 +78,7 @@ final class PendingCommits {
                 : null;
     }
 
-    private static byte[] encode(Step step) {
+    static byte[] encode(Step step) {
         ByteBuf out = Unpooled.buffer().writeByte(KIND);
         Wire.write(out, Step.class, step);
         return ByteBufUtil.getBytes(out);
@@ -131,13 +131,16 @@ final class PendingCommits {
                 Failure.Code.UNAVAILABLE, "group " + group + " waits for the outcome of a member's transaction");
     }
 
+    static Refusal noRoom() {
+        return new Refusal(
+                Failure.Code.FULL, "there is no room for more commits of open transactions: see `weft transactions`");
+    }
+
     /** For a commit that has been checked. */
     void hold(Owned<GroupTable> bucket, PrepareCommit commit) {
         int more = new Pending(commit).bytes;
         if (bytes + more > MAX_BYTES) {
-            throw new Refusal(
-                    Failure.Code.FULL,
-                    "there is no room for more commits of open transactions: see `weft transactions`");
+            throw noRoom();
         }
         bucket.record(encode(new Held(commit)));
     }

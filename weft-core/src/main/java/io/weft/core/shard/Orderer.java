@@ -239,7 +239,7 @@ final class Orderer {
         if (after < 0 || (before + after > 0 && descriptor.kind != Descriptors.ASK)) {
             slices.answer(descriptor, Outcomes.INVALID, 0);
         } else if (table.has(row, Publishers.STAGES)) {
-            slices.answer(descriptor, Outcomes.STAGED, 0);
+            slices.answer(descriptor, Outcomes.STAGED, table.position(row, index));
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {

@@ -115,6 +115,11 @@ final class Publishers {
         return Buckets.publisher(bucket, serial << Buckets.SLOT_BITS | slot);
     }
 
+    /** Whether an identity's serial number has been reached in its bucket. */
+    boolean hasIssued(long id) {
+        return id >>> (Buckets.BITS + Buckets.SLOT_BITS) <= lastSerials[Buckets.ofPublisher(id) - firstBucket];
+    }
+
     /** Starts an identity. If its row is in use, the outcomes there stay, renumbered to end at sequence 0. */
     int open(long id, long principal, int flags) {
         int row = rows.make(Buckets.ofPublisher(id), Buckets.slot(id));

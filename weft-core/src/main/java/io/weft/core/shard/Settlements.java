@@ -62,7 +62,7 @@ final class Settlements {
             context.router()
                     .ask(
                             Buckets.ofName(group),
-                            new TransactionRequests.ApplyPending(group, commit.id()),
+                            new TransactionRequests.ApplyPending(group, commit.id(), commit.tickets()),
                             done -> tell(transactor, commit, told + 1, onSettled, onFailure),
                             onFailure);
             return;

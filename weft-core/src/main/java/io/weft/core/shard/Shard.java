@@ -25,6 +25,7 @@ final class Shard {
     final Orderer orderer;
     final Identities identities;
     final Transactions transactions;
+    final KafkaTransactions kafka;
 
     private final SequencerContext context;
     private final OpenSegments segments;
@@ -49,6 +50,7 @@ final class Shard {
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         TransactorJournal journal = new TransactorJournal(context, buckets, slices, memory, identities.room());
         this.transactions = new Transactions(context, buckets, slices, journal, startNs);
+        this.kafka = new KafkaTransactions(context, buckets, slices, journal, transactions);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, transactions, startNs);
         this.idleMarker = new IdleMarker(context, buckets, slices, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, this::sweep, follower.stalestBucket());

@@ -141,11 +141,11 @@ final class Slices {
     }
 
     /** Records a transaction's batch, and answers its descriptor. */
-    void stage(Descriptor batch, int kept) {
+    void stage(Descriptor batch, int kept, long told) {
         onChanged(Buckets.ofPublisher(batch.publisher));
         SliceRecords.writeStaged(records, batch, kept);
         uses.stage(batch);
-        answer(batch, Outcomes.STAGED, 0);
+        answer(batch, Outcomes.STAGED, told);
     }
 
     /** Gives staged batches the next positions, and returns the first, which is provisional. The commit's record must come next. */

@@ -14,6 +14,13 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.transaction.ProducerMessages.CheckProducer;
+import io.weft.protocol.transaction.ProducerMessages.EndProducerTransaction;
+import io.weft.protocol.transaction.ProducerMessages.EnlistOffsets;
+import io.weft.protocol.transaction.ProducerMessages.InitProducer;
+import io.weft.protocol.transaction.ProducerMessages.ListProducers;
+import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
+import io.weft.protocol.transaction.ProducerMessages.OpenStream;
 import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.transaction.TransactionMessages.AbortTransaction;
 import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
@@ -26,6 +33,9 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Brings requests about transactions to their shards: from clients at any node's front, and from there to a sequencer's loop. */
@@ -40,6 +50,13 @@ public final class TransactionRoutes {
         front.onRequest(EndTransaction.class, routes::end);
         front.onRequest(AbortTransaction.class, routes::passForAdmin);
         front.onRequest(ListTransactions.class, new RequestLimiter<>(4, routes::list));
+        front.onRequest(InitProducer.class, routes::passForListener);
+        front.onRequest(CheckProducer.class, routes::passForListener);
+        front.onRequest(OpenStream.class, routes::passForListener);
+        front.onRequest(OfferOffsets.class, routes::passForListener);
+        front.onRequest(EnlistOffsets.class, routes::passForListener);
+        front.onRequest(EndProducerTransaction.class, routes::passForListener);
+        front.onRequest(ListProducers.class, new RequestLimiter<>(4, routes::passForListener));
     }
 
     /** What ends a transaction is taken on full disks too, since that frees its segments. */
@@ -77,6 +94,32 @@ public final class TransactionRoutes {
                         shard -> shard.isCongested() || shard.info.generation() != await.generation(),
                         reply,
                         shard -> shard.transactions.awaitForDeletion(await, reply)));
+        addKafkas(routes, lane);
+    }
+
+    private static void addKafkas(Routes routes, Sequencer<?> lane) {
+        route(routes, lane, InitProducer.class, init -> true, kafka -> kafka::init);
+        route(routes, lane, CheckProducer.class, CheckProducer::records, kafka -> kafka::check);
+        route(routes, lane, OpenStream.class, open -> true, kafka -> kafka::openStream);
+        route(routes, lane, OfferOffsets.class, offer -> true, kafka -> kafka::offerOffsets);
+        route(routes, lane, EnlistOffsets.class, enlist -> true, kafka -> kafka::enlistOffsets);
+        route(routes, lane, EndProducerTransaction.class, EndProducerTransaction::commit, kafka -> kafka::end);
+        route(routes, lane, ListProducers.class, list -> false, kafka -> kafka::list);
+    }
+
+    private static <R, Q extends TransactionMessages.TransactionRequest<R>> void route(
+            Routes routes,
+            Sequencer<?> lane,
+            Class<Q> type,
+            Predicate<Q> needsSpace,
+            Function<KafkaTransactions, BiConsumer<Q, Reply<R>>> handler) {
+        routes.onRequest(
+                type,
+                (Q request, Reply<R> reply) -> lane.withOwner(
+                        request.bucket(),
+                        needsSpace.test(request) ? Shard::isFull : Shard::isCongested,
+                        reply,
+                        shard -> handler.apply(shard.kafka).accept(request, reply)));
     }
 
     private void open(Cluster cluster, OpenTransactor request, Reply<TransactorState> reply) {
@@ -109,6 +152,16 @@ public final class TransactionRoutes {
     private <R> void passForAdmin(Cluster cluster, TransactionMessages.TransactionRequest<R> request, Reply<R> reply) {
         if (FrontRoutes.isAdmin(reply)) {
             pass(cluster, request.bucket(), request, reply);
+        }
+    }
+
+    private <R> void passForListener(
+            Cluster cluster, TransactionMessages.TransactionRequest<R> request, Reply<R> reply) {
+        MalformedException.require(request.bucket() >= 0 && request.bucket() < Buckets.COUNT, "no such bucket");
+        if (reply.session().connection().principal() == Principal.TRUSTED) {
+            pass(cluster, request.bucket(), request, reply);
+        } else {
+            reply.fail(Failure.Code.DENIED, "only a Kafka listener may ask this");
         }
     }
 

@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,17 +41,21 @@ final class Transactions {
     /** A page of the list ends with the bucket that takes it past this. */
     private static final int LISTED_AT_ONCE = 1024;
 
-    private static final Failure UNSETTLED =
+    static final Failure NO_ROOM = new Failure(
+            Failure.Code.FULL,
+            "too many transactors: use the same names again, lower name.expiry, or give the sequencers a larger heap");
+    static final Failure UNSETTLED =
             new Failure(Failure.Code.UNAVAILABLE, "a group has yet to hear of the transactor's last commit");
     private static final Failure AWAITED =
             new Failure(Failure.Code.UNAVAILABLE, "transactions from before the deletion are open");
+
+    final Settlements settlements;
 
     private final SequencerContext context;
     private final BucketRange buckets;
     private final Publishers table;
     private final Slices slices;
     private final TransactorJournal journal;
-    private final Settlements settlements;
     private final long startNs;
     private long deletionRound;
 
@@ -76,11 +81,8 @@ final class Transactions {
         OpenTransactor request = open.request();
         Bucket bucket = buckets.get(request.bucket());
         Transactor earlier = bucket.transactors.named(request.name());
-        if (earlier == null && !journal.hasRoomForTransactor(bucket, open.user())) {
-            refuse(
-                    reply,
-                    Failure.Code.FULL,
-                    "too many transactors: use the same names again, lower name.expiry, or give the sequencers a larger heap");
+        if (earlier == null && !makeRoomForTransactor(bucket, open.user())) {
+            slices.refuse(reply, NO_ROOM);
         } else if (earlier != null && earlier.opened.principal() != open.principal()) {
             refuseOthers(reply, request.name());
         } else if (earlier != null && earlier.opened.nonce() == request.nonce()) {
@@ -91,15 +93,28 @@ final class Transactions {
             if (earlier != null && earlier.open) {
                 journal.abort(earlier, AbortCause.REOPENED);
             }
-            Transactor opened = journal.open(bucket, open);
+            Transactor opened = journal.open(bucket, open, epoch -> null);
             touch(opened);
             replyState(opened, true, reply);
         }
     }
 
+    /** Returns false if forgetting the user's spare transactors does not make enough. One that was used just now stays. */
+    boolean makeRoomForTransactor(Bucket bucket, long user) {
+        while (!journal.hasRoomForTransactor(bucket, user)) {
+            Optional<Transactor> oldest =
+                    journal.oldestSpare(bucket, user).filter(spare -> idleNs(spare) > Times.LONG_IDLE_NS);
+            if (oldest.isEmpty()) {
+                return false;
+            }
+            journal.forget(oldest.get());
+        }
+        return true;
+    }
+
     /** Stages the batch that a transactor's row expects next, and answers its descriptor. */
     void stage(int row, Descriptor batch) {
-        Transactor transactor = buckets.ofPublisher(batch.publisher).transactors.require(batch.publisher);
+        Transactor transactor = buckets.ofPublisher(batch.publisher).transactors.ownerOf(batch.publisher);
         StagedBatches staged = transactor.staged;
         if (staged.bytes() + batch.length > context.settings().transactionBytes()) {
             journal.abort(transactor, AbortCause.TOO_MANY_BYTES);
@@ -117,14 +132,16 @@ final class Transactions {
 
     /** Answers a descriptor of a transactor's row that has stopped. */
     void refuse(Descriptor batch) {
-        AbortCause cause = buckets.ofPublisher(batch.publisher).transactors.require(batch.publisher).aborted;
+        AbortCause cause = buckets.ofPublisher(batch.publisher).transactors.ownerOf(batch.publisher).aborted;
         slices.answer(batch, Outcomes.ABORTED, (cause == null ? AbortCause.INCOMPLETE : cause).ordinal());
     }
 
     void end(EndAs end, Reply<TransactionEnd> reply) {
         EndTransaction request = end.request();
         Transactor transactor = find(request.id());
-        if (transactor != null && transactor.opened.principal() != end.principal()) {
+        if (transactor != null
+                && (transactor.opened.principal() != end.principal()
+                        || (transactor.producer != null && request.id().epoch() == transactor.epoch()))) {
             refuseOthers(reply, request.id().transactor());
             return;
         }
@@ -166,9 +183,11 @@ final class Transactions {
                 journal.record(transactor, new TransactorChange.Aged(transactor.epoch(), 0));
             }
         }
+        Transactor.LastCommit commit = transactor != null && isCommitted(transactor, ask.id()) ? transactor.last : null;
         TransactionStatus status = new TransactionStatus(
                 transactor != null && isUndecided(transactor, ask.id()),
-                transactor != null && isCommitted(transactor, ask.id()));
+                commit != null,
+                commit == null ? new long[0] : commit.tickets());
         slices.reply(reply, () -> status);
     }
 
@@ -215,10 +234,9 @@ final class Transactions {
     /** Forgets the transactors that have long been idle. */
     void expireIdle(Bucket bucket) {
         for (Transactor transactor : List.copyOf(bucket.transactors.all())) {
-            long idleNs = context.loop().nowNs() - startNs - table.activeNs(table.require(transactor.epoch()));
             if (!transactor.open
                     && transactor.isSettled()
-                    && idleNs > context.settings().nameExpiryNs()) {
+                    && idleNs(transactor) > context.settings().nameExpiryNs()) {
                 journal.forget(transactor);
             }
         }
@@ -271,7 +289,11 @@ final class Transactions {
         return buckets.get(id.bucket()).transactors.named(id.transactor());
     }
 
-    private void touch(Transactor transactor) {
+    private long idleNs(Transactor transactor) {
+        return context.loop().nowNs() - startNs - table.activeNs(table.require(transactor.epoch()));
+    }
+
+    void touch(Transactor transactor) {
         table.setActiveNs(table.require(transactor.epoch()), context.loop().nowNs() - startNs);
     }
 

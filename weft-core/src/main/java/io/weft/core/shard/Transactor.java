@@ -3,8 +3,10 @@ package io.weft.core.shard;
 import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * idle -> open -> idle, with the next number (a commit)
  * idle or open -> aborted -> idle, in a new epoch (an open)
+ * aborted -> idle, with the next number (a Kafka producer's abort)
  * </pre>
  */
 final class Transactor {
@@ -34,6 +37,9 @@ final class Transactor {
     @Nullable
     LastCommit last;
 
+    @Nullable
+    KafkaProducer producer;
+
     // Soft state, which starts afresh with each owner.
     long unrecordedAgeNs;
     /** At this age it is aborted, so that a deletion of topics can end. It is 0 if none waits for it. */
@@ -44,15 +50,21 @@ final class Transactor {
     /**
      * @param firstPosition may be provisional: see {@link Grants}
      * @param unsettled the groups that may not have applied it yet. Until they all have, the transactor commits nothing else
+     * @param tickets those of the offsets that Kafka's groups hold for it
      */
     @Sized
-    record LastCommit(TransactionId id, long firstPosition, int messages, List<String> unsettled) {
+    record LastCommit(
+            TransactionId id,
+            long firstPosition,
+            int messages,
+            List<String> unsettled,
+            @Added long[] tickets) {
         LastCommit resolved(Grants grants) {
-            return new LastCommit(id, grants.resolve(firstPosition), messages, unsettled);
+            return new LastCommit(id, grants.resolve(firstPosition), messages, unsettled, tickets);
         }
 
         LastCommit settled() {
-            return new LastCommit(id, firstPosition, messages, List.of());
+            return new LastCommit(id, firstPosition, messages, List.of(), new long[0]);
         }
 
         CommittedRun run() {
@@ -74,6 +86,15 @@ final class Transactor {
         return new TransactionId(opened.name(), epoch(), number);
     }
 
+    KafkaProducer requireProducer() {
+        return Objects.requireNonNull(producer);
+    }
+
+    /** Whether it may be forgotten early. Flink leaves such a one behind for each task and checkpoint. */
+    boolean isSpare() {
+        return producer != null && !producer.overruled && number <= 1 && !open && isSettled();
+    }
+
     long ageNs() {
         return recordedAgeNs + unrecordedAgeNs;
     }
@@ -83,7 +104,7 @@ final class Transactor {
     }
 
     int memoryBytes() {
-        return FIXED_BYTES + staged.batches() * BATCH_BYTES;
+        return FIXED_BYTES + staged.batches() * BATCH_BYTES + (producer == null ? 0 : producer.memoryBytes());
     }
 
     static int newMemoryBytes() {
@@ -96,5 +117,10 @@ final class Transactor {
         recordedAgeNs = 0;
         unrecordedAgeNs = 0;
         awaitedUntilNs = 0;
+        if (producer != null) {
+            producer.begun = false;
+            producer.groups.clear();
+            producer.tickets.clear();
+        }
     }
 }

@@ -2,9 +2,11 @@ package io.weft.core.shard;
 
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A record in a slice about a transactor, other than a staged batch. It names the transactor by its epoch. */
 sealed interface TransactorChange {
@@ -17,8 +19,39 @@ sealed interface TransactorChange {
     /** A name gets a new epoch. Its transaction, if it had one open, has been aborted before. */
     @Sized
     @Tag(0x5D21C0E8)
-    record Opened(long epoch, String name, long principal, long user, long nonce, int timeoutMs)
+    record Opened(
+            long epoch,
+            String name,
+            long principal,
+            long user,
+            long nonce,
+            int timeoutMs,
+            @Added @Nullable ProducerEpoch producer)
             implements TransactorChange {}
+
+    /** How Kafka's protocol names an epoch, and the producer that asked for it, if that had one before. */
+    @Sized
+    record ProducerEpoch(long producerId, int epoch, long askedById, int askedInEpoch) {}
+
+    /** A Kafka producer's stream gets a new identity, whose first message has that sequence. */
+    @Sized
+    @Tag(0x19B4E6D2)
+    record StreamOpened(long epoch, String partition, long identity, long sequence) implements TransactorChange {}
+
+    /** A Kafka producer has begun its next transaction. That holds nothing yet, and so does not age. */
+    @Sized
+    @Tag(0x54A9D07B)
+    record Begun(long epoch) implements TransactorChange {}
+
+    /** The offsets that a group holds under a ticket are a part of its transaction. */
+    @Sized
+    @Tag(0x62C8A13F)
+    record Enlisted(long epoch, String group, long ticket) implements TransactorChange {}
+
+    /** A Kafka producer knows of its transaction's abort, and goes on to the next in the same epoch. */
+    @Sized
+    @Tag(0x07F35B9E)
+    record Resumed(long epoch) implements TransactorChange {}
 
     /** Its transaction has been open for at least so long. */
     @Sized
@@ -30,7 +63,7 @@ sealed interface TransactorChange {
     @Tag(0x71F9B236)
     record Committed(long epoch, int batches, List<String> groups) implements TransactorChange {}
 
-    /** It stages and commits nothing more in this epoch. */
+    /** It stages and commits nothing more in this epoch, unless it is resumed. */
     @Sized
     @Tag(0x0E5C8DA9)
     record Aborted(long epoch, AbortCause cause) implements TransactorChange {}

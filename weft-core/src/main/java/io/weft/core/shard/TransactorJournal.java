@@ -7,7 +7,11 @@ import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one generation's changes to transactors. Each goes into the open slice together with what it does to the pins, is applied at once,
@@ -27,6 +31,9 @@ final class TransactorJournal {
     private final long firstId;
     /** Those that are open or unsettled. */
     private final Set<Transactor> busy = new LinkedHashSet<>();
+
+    /** Those that {@linkplain Transactor#isSpare may be forgotten early}, in the order of their last changes. */
+    private final Set<Transactor> spare = new LinkedHashSet<>();
 
     private final Long2LongOpenHashMap bytesByUser = new Long2LongOpenHashMap();
 
@@ -58,29 +65,66 @@ final class TransactorJournal {
                 && memory.hasRoomForTransactions(Transactor.newMemoryBytes(), user, bytesByUser.get(user), true);
     }
 
+    /** The longest unchanged of a user's transactors that may be forgotten, if that would help a new one into the bucket. */
+    Optional<Transactor> oldestSpare(Bucket bucket, long user) {
+        boolean isFull = bucket.transactors.all().size() >= MAX_TRANSACTORS_IN_BUCKET;
+        return spare.stream()
+                .filter(each -> each.opened.user() == user && (!isFull || tableOf(each) == bucket.transactors))
+                .findFirst();
+    }
+
+    boolean hasRoomForStream(Transactor transactor, String partition) {
+        long user = transactor.opened.user();
+        return room.hasRoomForPublisher(buckets.ofPublisher(transactor.epoch()), user)
+                && memory.hasRoomForTransactions(
+                        KafkaProducer.streamBytes(partition), user, bytesByUser.get(user), false);
+    }
+
     boolean hasRoomForBatch(Transactor transactor) {
         long user = transactor.opened.user();
         return tableOf(transactor).stagedBatches() < MAX_BATCHES_IN_BUCKET
                 && memory.hasRoomForTransactions(Transactor.BATCH_BYTES, user, bytesByUser.get(user), false);
     }
 
-    /** Returns the name's transactor, in its new epoch. */
-    Transactor open(Bucket bucket, TransactionRequests.OpenAs open) {
+    /** Returns the name's transactor, in its new epoch. {@code producer} says what Kafka's protocol calls that, if anything. */
+    Transactor open(
+            Bucket bucket,
+            TransactionRequests.OpenAs open,
+            LongFunction<TransactorChange.@Nullable ProducerEpoch> producer) {
         OpenTransactor request = open.request();
         Transactor earlier = bucket.transactors.named(request.name());
         int row = earlier == null ? -1 : buckets.publishers.require(earlier.epoch());
         long epoch = buckets.publishers.newId(bucket.number, row, firstId);
         TransactorChange opened = new TransactorChange.Opened(
-                epoch, request.name(), open.principal(), open.user(), request.nonce(), request.timeoutMs());
+                epoch,
+                request.name(),
+                open.principal(),
+                open.user(),
+                request.nonce(),
+                request.timeoutMs(),
+                producer.apply(epoch));
         if (earlier == null) {
             bucket.transactors.apply(opened, 0);
             room.count(bucket, epoch, 1);
             count(bucket.transactors.require(epoch), 1);
         } else {
+            uncountStreams(earlier);
             apply(earlier, opened, 0);
         }
         slices.record(opened);
         return bucket.transactors.require(epoch);
+    }
+
+    KafkaProducer.Stream openStream(Transactor transactor, String partition, long sequence) {
+        Bucket bucket = buckets.ofPublisher(transactor.epoch());
+        KafkaProducer.Stream earlier = transactor.requireProducer().stream(partition);
+        int row = earlier == null ? -1 : buckets.publishers.require(earlier.identity);
+        long identity = buckets.publishers.newId(bucket.number, row, firstId);
+        record(transactor, new TransactorChange.StreamOpened(transactor.epoch(), partition, identity, sequence));
+        if (earlier == null) {
+            room.count(bucket, identity, 1);
+        }
+        return Objects.requireNonNull(transactor.requireProducer().stream(partition));
     }
 
     /** Stages the transactor's next batch, and answers its descriptor. */
@@ -89,9 +133,9 @@ final class TransactorJournal {
             slices.uses().pin(batch.segment);
         }
         count(transactor, -1);
-        tableOf(transactor).stage(transactor.epoch(), batch);
+        long told = tableOf(transactor).stage(batch.publisher, batch);
         count(transactor, 1);
-        slices.stage(batch, kept);
+        slices.stage(batch, kept, told);
     }
 
     void commit(Transactor transactor, List<String> groups) {
@@ -117,6 +161,7 @@ final class TransactorJournal {
     void forget(Transactor transactor) {
         TransactorChange forgotten = new TransactorChange.Forgotten(transactor.epoch());
         room.count(buckets.get(forgotten.bucket()), transactor.epoch(), -1);
+        uncountStreams(transactor);
         count(transactor, -1);
         tableOf(transactor).apply(forgotten, 0);
         slices.record(forgotten);
@@ -145,6 +190,18 @@ final class TransactorJournal {
             busy.add(transactor);
         } else {
             busy.remove(transactor);
+        }
+        if (sign < 0) {
+            spare.remove(transactor);
+        } else if (transactor.isSpare()) {
+            spare.add(transactor);
+        }
+    }
+
+    private void uncountStreams(Transactor transactor) {
+        if (transactor.producer != null) {
+            Bucket bucket = buckets.ofPublisher(transactor.epoch());
+            transactor.producer.streams().forEach(stream -> room.count(bucket, stream.identity, -1));
         }
     }
 

@@ -3,7 +3,10 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.OrderedBatch;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.transaction.ProducerMessages.Staged;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -11,10 +14,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One bucket's transactors. Each has one row among the {@link Publishers}, whose identity is its epoch. An owner and a replay change
+ * One bucket's transactors. Each has one row among the {@link Publishers}, whose identity is its epoch, and a Kafka producer's has one more for each stream. An owner and a replay change
  * them through the same methods.
  */
 final class TransactorTable {
@@ -23,6 +27,8 @@ final class TransactorTable {
     private final Map<String, Transactor> byName = new LinkedHashMap<>(0);
     private final Int2ObjectMap<Transactor> bySlot = new Int2ObjectOpenHashMap<>(0);
     private int stagedBatches;
+    private int streams;
+    private long lastOverruledId;
 
     @Sized
     record Saved(
@@ -32,7 +38,8 @@ final class TransactorTable {
             boolean open,
             long ageNs,
             @Nullable AbortCause aborted,
-            Transactor.@Nullable LastCommit last) {}
+            Transactor.@Nullable LastCommit last,
+            @Added KafkaProducer.@Nullable Saved producer) {}
 
     TransactorTable(Publishers publishers, IdleMarks idleMarks) {
         this.publishers = publishers;
@@ -40,7 +47,7 @@ final class TransactorTable {
     }
 
     boolean isEmpty() {
-        return byName.isEmpty();
+        return byName.isEmpty() && lastOverruledId == 0;
     }
 
     Collection<Transactor> all() {
@@ -49,6 +56,20 @@ final class TransactorTable {
 
     int stagedBatches() {
         return stagedBatches;
+    }
+
+    int streams() {
+        return streams;
+    }
+
+    /** The highest of the forgotten producer ids that were {@linkplain KafkaProducer#overruled overruled}. */
+    long lastOverruledId() {
+        return lastOverruledId;
+    }
+
+    /** The transactor whose own row or stream has this identity now, which must exist. */
+    Transactor ownerOf(long identity) {
+        return Objects.requireNonNull(bySlot.get(Buckets.slot(identity)), () -> "no transactor has " + identity);
     }
 
     @Nullable
@@ -71,13 +92,23 @@ final class TransactorTable {
         return transactor != null && id >= transactor.firstEpoch && id < transactor.epoch();
     }
 
-    /** Takes an epoch's next batch. Its outcome has no position. */
-    void stage(long epoch, OrderedBatch batch) {
-        Transactor transactor = require(epoch);
-        publishers.append(publishers.require(epoch), batch.messages, 0);
+    /** Takes an identity's next batch. Its outcome has no position, and in its place what the batch's sender is told. */
+    long stage(long identity, OrderedBatch batch) {
+        Transactor transactor = ownerOf(identity);
+        KafkaProducer.Stream stream = transactor.producer == null ? null : transactor.producer.stream(identity);
+        long told = 0;
+        if (stream != null) {
+            int before = stream.stagedIn(transactor.number);
+            told = new Staged(transactor.staged.batches(), before).value();
+            stream.number = transactor.number;
+            stream.staged = before + batch.messages;
+            stream.idleSinceAbort = false;
+        }
+        publishers.append(publishers.require(identity), batch.messages, told);
         transactor.staged.add(batch);
         transactor.open = true;
         stagedBatches++;
+        return told;
     }
 
     /** {@code position} is that of a commit's first batch, if it has one. */
@@ -93,21 +124,21 @@ final class TransactorTable {
             transactor.unrecordedAgeNs = 0;
         } else if (change instanceof TransactorChange.Committed committed) {
             int messages = transactor.staged.messages();
+            long[] tickets = transactor.producer == null ? new long[0] : transactor.producer.tickets.toLongArray();
             transactor.last = new Transactor.LastCommit(
-                    transactor.id(), messages == 0 ? Grants.LOST : position, messages, committed.groups());
+                    transactor.id(), messages == 0 ? Grants.LOST : position, messages, committed.groups(), tickets);
             transactor.number++;
             end(transactor);
         } else if (change instanceof TransactorChange.Aborted aborted) {
-            transactor.aborted = aborted.cause();
-            publishers.set(publishers.require(change.epoch()), Publishers.STOPPED);
-            end(transactor);
+            abort(transactor, aborted.cause());
         } else if (change instanceof TransactorChange.Settled) {
             transactor.last = transactor.last == null ? null : transactor.last.settled();
-        } else {
+        } else if (change instanceof TransactorChange.Forgotten) {
+            replaceProducer(transactor, null);
             byName.remove(transactor.opened.name());
-            bySlot.remove(Buckets.slot(change.epoch()));
-            idleMarks.drop(change.epoch());
-            publishers.remove(publishers.require(change.epoch()));
+            removeRow(change.epoch());
+        } else {
+            apply(change, transactor, transactor.requireProducer());
         }
     }
 
@@ -126,7 +157,7 @@ final class TransactorTable {
     }
 
     void save(ByteBuf out) {
-        out.writeInt(byName.size());
+        out.writeLong(lastOverruledId).writeInt(byName.size());
         for (Transactor each : all()) {
             Wire.write(
                     out,
@@ -138,12 +169,14 @@ final class TransactorTable {
                             each.open,
                             each.recordedAgeNs,
                             each.aborted,
-                            each.last));
+                            each.last,
+                            each.producer == null ? null : each.producer.save()));
             each.staged.save(out);
         }
     }
 
     void load(ByteBuf in) {
+        lastOverruledId = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
             Saved saved = Wire.read(in, Saved.class);
             Transactor transactor = add(saved.firstEpoch, saved.opened);
@@ -152,6 +185,13 @@ final class TransactorTable {
             transactor.recordedAgeNs = saved.ageNs;
             transactor.aborted = saved.aborted;
             transactor.last = saved.last;
+            if (saved.producer != null) {
+                KafkaProducer producer = new KafkaProducer(Objects.requireNonNull(saved.opened.producer()));
+                producer.load(saved.producer);
+                producer.streams().forEach(stream -> bySlot.put(Buckets.slot(stream.identity), transactor));
+                streams += producer.streams().size();
+                transactor.producer = producer;
+            }
             transactor.staged.load(in);
             stagedBatches += transactor.staged.batches();
         }
@@ -164,11 +204,73 @@ final class TransactorTable {
         } else {
             publishers.keepNewest(publishers.require(transactor.epoch()), 0);
         }
+        replaceProducer(transactor, opened.producer());
         transactor.opened = opened;
         transactor.number = 0;
         transactor.aborted = null;
         idleMarks.drop(opened.epoch());
         publishers.open(opened.epoch(), opened.principal(), Publishers.STOP_AT_LOSS | Publishers.STAGES);
+    }
+
+    private void apply(TransactorChange change, Transactor transactor, KafkaProducer producer) {
+        if (change instanceof TransactorChange.StreamOpened opened) {
+            KafkaProducer.Stream earlier = producer.stream(opened.partition());
+            if (earlier == null) {
+                bySlot.put(Buckets.slot(opened.identity()), transactor);
+                streams++;
+            } else {
+                publishers.keepNewest(publishers.require(earlier.identity), 0);
+            }
+            producer.open(opened.partition(), opened.identity(), opened.sequence());
+            idleMarks.drop(opened.identity());
+            publishers.open(opened.identity(), Principal.TRUSTED.id(), Publishers.STOP_AT_LOSS | Publishers.STAGES);
+        } else if (change instanceof TransactorChange.Begun) {
+            producer.begun = true;
+        } else if (change instanceof TransactorChange.Enlisted enlisted) {
+            producer.groups.add(enlisted.group());
+            producer.tickets.add(enlisted.ticket());
+            transactor.open = true;
+        } else {
+            producer.aborts++;
+            producer.offsetsFrom = 0;
+            transactor.aborted = null;
+            transactor.number++;
+        }
+    }
+
+    /** No identity that could stage for the transaction stages for another. */
+    private void abort(Transactor transactor, AbortCause cause) {
+        transactor.aborted = cause;
+        publishers.set(publishers.require(transactor.epoch()), Publishers.STOPPED);
+        if (transactor.producer != null) {
+            transactor.producer.overruled |= cause != AbortCause.ASKED;
+            for (KafkaProducer.Stream stream : transactor.producer.streams()) {
+                publishers.set(publishers.require(stream.identity), Publishers.STOPPED);
+                stream.idleSinceAbort = true;
+            }
+        }
+        end(transactor);
+    }
+
+    private void replaceProducer(Transactor transactor, TransactorChange.@Nullable ProducerEpoch next) {
+        KafkaProducer earlier = transactor.producer;
+        KafkaProducer later = next == null ? null : new KafkaProducer(next);
+        transactor.producer = later;
+        if (earlier != null) {
+            earlier.streams().forEach(stream -> removeRow(stream.identity));
+            streams -= earlier.streams().size();
+            if (later != null && later.named.producerId() == earlier.named.producerId()) {
+                later.overruled = earlier.overruled;
+            } else if (earlier.overruled) {
+                lastOverruledId = Math.max(lastOverruledId, earlier.named.producerId());
+            }
+        }
+    }
+
+    private void removeRow(long identity) {
+        bySlot.remove(Buckets.slot(identity));
+        idleMarks.drop(identity);
+        publishers.remove(publishers.require(identity));
     }
 
     private Transactor add(long firstEpoch, TransactorChange.Opened opened) {

@@ -7,6 +7,10 @@ import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.transaction.HoldOffsets;
+import io.weft.protocol.transaction.HoldOffsets.Held;
+import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right to write one Weft group's named offsets, which lasts until another listener takes it.
@@ -37,11 +42,17 @@ public final class FencedOffsets {
     /** A register, and what it held when it was taken. */
     public record Taken(FencedOffsets register, Map<String, Offset> offsets) {}
 
-    private record Part(Map<String, Offset> offsets, CompletableFuture<Void> done) {}
+    /** It has offsets to store, or else some to hold. */
+    private record Part(
+            Map<String, Offset> offsets, @Nullable Held held, CompletableFuture<Void> done) {}
 
     private static final class Write {
         final List<Part> parts = new ArrayList<>();
         int chars;
+
+        boolean holds() {
+            return parts.get(0).held != null;
+        }
     }
 
     private FencedOffsets(Groups groups, String name, long fence) {
@@ -74,15 +85,32 @@ public final class FencedOffsets {
 
     /** Writes take effect in order. One that fails as {@code FENCED} means that the register is no longer held. */
     public CompletableFuture<Void> write(Map<String, Offset> offsets) {
+        return add(new Part(new HashMap<>(offsets), null, new CompletableFuture<>()), offsets);
+    }
+
+    /** The same for offsets that take effect only if a transaction is committed with their ticket. */
+    public CompletableFuture<Void> hold(
+            TransactionId transaction, long principal, long ticket, Map<String, Offset> offsets) {
+        List<GroupMessages.Offset> named = offsets.entrySet().stream()
+                .map(each -> new GroupMessages.Offset(
+                        each.getKey(), each.getValue().offset(), each.getValue().note()))
+                .toList();
+        return add(
+                new Part(Map.of(), new Held(transaction, principal, ticket, named), new CompletableFuture<>()),
+                offsets);
+    }
+
+    private CompletableFuture<Void> add(Part part, Map<String, Offset> offsets) {
         int chars = offsets.entrySet().stream()
                 .mapToInt(entry ->
                         16 + entry.getKey().length() + entry.getValue().note().length())
                 .sum();
-        if (writes.size() < 2 || writes.getLast().chars + chars > MERGED_CHARS) {
+        if (writes.size() < 2
+                || writes.getLast().chars + chars > MERGED_CHARS
+                || writes.getLast().holds() != (part.held != null)) {
             writes.add(new Write());
         }
         Write write = writes.getLast();
-        Part part = new Part(new HashMap<>(offsets), new CompletableFuture<>());
         write.parts.add(part);
         write.chars += chars;
         if (writes.size() == 1) {
@@ -97,11 +125,9 @@ public final class FencedOffsets {
     }
 
     private void send(Write write) {
-        Map<String, Offset> offsets = new HashMap<>();
-        write.parts.forEach(part -> offsets.putAll(part.offsets));
         CompletableFuture<Void> stored = (fence & LAST_WRITE) == LAST_WRITE
                 ? failedFuture(new WeftException(Failure.Code.FENCED, "the term is used up"))
-                : groups.commitOffsetsAsync(name, ++fence, offsets);
+                : store(write, ++fence);
         stored.whenComplete((done, thrown) -> {
             if (thrown != null && Futures.is(thrown, Failure.Code.FULL) && write.parts.size() > 1) {
                 split(writes.remove());
@@ -113,6 +139,16 @@ public final class FencedOffsets {
                 send(writes.element());
             }
         });
+    }
+
+    private CompletableFuture<Void> store(Write write, long under) {
+        if (write.holds()) {
+            return groups.holdOffsetsAsync(new HoldOffsets(
+                    name, under, write.parts.stream().map(Part::held).toList()));
+        }
+        Map<String, Offset> offsets = new HashMap<>();
+        write.parts.forEach(part -> offsets.putAll(part.offsets));
+        return groups.commitOffsetsAsync(name, under, offsets);
     }
 
     /** Nothing of it was stored, and some parts may fit. They go next, one at a time. */

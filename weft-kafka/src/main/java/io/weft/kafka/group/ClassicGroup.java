@@ -10,10 +10,11 @@ import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * One Kafka group under the classic protocol: its members, its generation and its rebalance.
  *
  * <p>A commit is stored only if its member and generation are current, and under this coordinator's fence. A generation's
- * assignments are handed out only after its roster is stored behind every commit accepted before. So a partition's new
+ * assignments are handed out only after its roster is stored behind every commit accepted before, and every transaction with such offsets has ended. So a partition's new
  * owner reads the last offset that its old owner will ever store, and a deposed coordinator can neither commit nor assign.
  *
  * <p>The oldest member leads. Refusals are thrown as Kafka's exceptions. At its limits it refuses new members.
@@ -50,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 final class ClassicGroup {
     static final int OBJECT_BYTES = 2 << 10;
 
-    private static final int MAX_MEMBERS = 2048;
-    private static final int MAX_METADATA_BYTES = 16 << 20;
     /** Lets members that start together share one rebalance. */
     private static final long FIRST_WAIT_NS = 500_000_000;
 
@@ -74,8 +72,7 @@ final class ClassicGroup {
     private final FencedOffsets register;
     private final Idleness idleness;
     private final CommitOrder order;
-    private final Map<String, ClassicMember> members = new LinkedHashMap<>();
-    private final int resumedGeneration;
+    private final ClassicMembers members;
     private State state;
     private String protocolType;
     private String protocol;
@@ -94,7 +91,7 @@ final class ClassicGroup {
         Offset stored = taken.offsets().getOrDefault(GroupRoster.NAME, new Offset(0, ""));
         GroupRoster roster = GroupRoster.of(stored);
         generation = (int) stored.offset();
-        resumedGeneration = generation;
+        members = new ClassicMembers(generation);
         protocolType = roster.protocolType();
         protocol = roster.protocol();
         usedNs = loop.nowNs();
@@ -103,7 +100,7 @@ final class ClassicGroup {
             member.assignment = seat.assignment();
             member.introduced = true;
             member.resumed = true;
-            members.put(member.id, member);
+            members.add(member);
         }
         state = members.isEmpty() ? State.EMPTY : protocol.isEmpty() ? State.JOINING : State.STABLE;
         phaseStartNs = usedNs;
@@ -116,19 +113,19 @@ final class ClassicGroup {
     CompletableFuture<JoinGroupResponseData> join(
             Caller caller, JoinGroupRequestData request, ClassicMember.Terms terms, MemberIds ids) {
         ClassicMember member =
-                request.memberId().isEmpty() ? null : member(request.memberId(), request.groupInstanceId());
-        ClassicMember replaced = member == null ? instance(request.groupInstanceId()) : member;
-        admit(request.protocolType(), terms, replaced);
+                request.memberId().isEmpty() ? null : members.named(request.memberId(), request.groupInstanceId());
+        ClassicMember replaced = member == null ? members.instance(request.groupInstanceId()) : member;
+        members.admit(protocolType, request.protocolType(), terms, replaced);
         if (member == null) {
             if (replaced != null) {
                 checkFollows(caller, replaced);
-                members.remove(replaced.id);
+                members.remove(replaced);
                 replaced.refuse(Errors.FENCED_INSTANCE_ID);
             }
             member = new ClassicMember(ids.next(generation), terms, loop.nowNs());
             member.sinceNs = caller.connectedNs();
             member.predecessor = replaced == null ? "" : replaced.id;
-            members.put(member.id, member);
+            members.add(member);
         }
         member.refuse(Errors.REBALANCE_IN_PROGRESS);
         member.terms = terms;
@@ -162,12 +159,12 @@ final class ClassicGroup {
     }
 
     Errors leave(Caller caller, String memberId, @Nullable String instanceId) {
-        ClassicMember named = memberId.isEmpty() ? instance(instanceId) : null;
+        ClassicMember named = memberId.isEmpty() ? members.instance(instanceId) : null;
         if (named != null) {
             checkFollows(caller, named);
         }
         try {
-            remove(List.of(named == null ? member(memberId, instanceId) : named));
+            remove(List.of(named == null ? members.named(memberId, instanceId) : named));
             return Errors.NONE;
         } catch (ApiException e) {
             return Errors.forException(e);
@@ -184,6 +181,25 @@ final class ClassicGroup {
         }
         idleness.onCommit(request.retentionTimeMs());
         return store(caller, offsets);
+    }
+
+    /** Offsets in a transaction need name no member. A request that is no longer awaited may have been overtaken by its repeat. */
+    CompletableFuture<Void> hold(
+            Caller caller,
+            OffsetCommitRequestData request,
+            TransactionId transaction,
+            long ticket,
+            Map<String, Offset> offsets) {
+        if (request.generationIdOrMemberEpoch() >= 0 || !request.memberId().isEmpty()) {
+            current(request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+        }
+        if (state == State.SYNCING || !caller.isAwaited().getAsBoolean()) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        }
+        idleness.onHold(offsets);
+        Principal user = caller.principal();
+        return used(register.hold(transaction, user.id(), ticket, KafkaGroups.withReadScope(offsets, user.readScope())))
+                .copy();
     }
 
     /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
@@ -218,9 +234,7 @@ final class ClassicGroup {
         if (!isEmpty() && !protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)) {
             throw Errors.NON_EMPTY_GROUP.exception();
         }
-        return members.values().stream()
-                .flatMap(ClassicMember::subscribedTopics)
-                .collect(Collectors.toSet());
+        return members.all().stream().flatMap(ClassicMember::subscribedTopics).collect(Collectors.toSet());
     }
 
     /** Refuses a deletion of a group with members, or one that may have been sent before the last commit. */
@@ -262,7 +276,7 @@ final class ClassicGroup {
                 .setGroupState(state.kafkaName)
                 .setProtocolType(protocolType)
                 .setProtocolData(stable ? protocol : "");
-        for (ClassicMember member : members.values()) {
+        for (ClassicMember member : members.all()) {
             DescribedGroupMember one = new DescribedGroupMember()
                     .setMemberId(member.id)
                     .setGroupInstanceId(member.instanceId())
@@ -283,7 +297,7 @@ final class ClassicGroup {
     /** About what it takes on the heap. */
     long bytes() {
         long bytes = OBJECT_BYTES + order.bytes();
-        for (ClassicMember member : members.values()) {
+        for (ClassicMember member : members.all()) {
             bytes += member.terms.bytes() + member.assignment.length;
         }
         return bytes;
@@ -300,18 +314,18 @@ final class ClassicGroup {
     /** Sends those who wait to look for the coordinator again. */
     void depose() {
         deposed.complete(null);
-        members.values().forEach(member -> member.refuse(Errors.NOT_COORDINATOR));
+        members.all().forEach(member -> member.refuse(Errors.NOT_COORDINATOR));
     }
 
     /** Drops the members that are silent, or too slow for the rebalance. */
     void tick() {
         long nowNs = loop.nowNs();
-        int patienceMs = members.values().stream()
+        int patienceMs = members.all().stream()
                 .mapToInt(member -> member.terms.rebalanceMs())
                 .max()
                 .orElse(0);
         boolean overdue = nowNs - phaseStartNs > TimeUnit.MILLISECONDS.toNanos(patienceMs);
-        remove(members.values().stream()
+        remove(members.all().stream()
                 .filter(member -> member.hasExpired(nowNs)
                         || (overdue && state == State.JOINING && !member.isJoining())
                         || (overdue && state == State.SYNCING && !assigned && member.syncing == null))
@@ -319,26 +333,9 @@ final class ClassicGroup {
         completeJoinIfReady();
     }
 
-    private void admit(String type, ClassicMember.Terms terms, @Nullable ClassicMember replaced) {
-        List<ClassicMember> others =
-                members.values().stream().filter(member -> member != replaced).toList();
-        boolean shared =
-                terms.protocols().stream().anyMatch(offered -> ProtocolChoice.isSupported(offered.name(), others));
-        if (type.isEmpty() || !shared || (!others.isEmpty() && !type.equals(protocolType))) {
-            throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
-        }
-        long bytes = Stream.concat(Stream.of(terms), others.stream().map(member -> member.terms))
-                .flatMap(each -> each.protocols().stream())
-                .mapToLong(offered -> offered.name().length() + offered.metadata().length)
-                .sum();
-        if (others.size() >= MAX_MEMBERS || bytes > MAX_METADATA_BYTES) {
-            throw Errors.GROUP_MAX_SIZE_REACHED.exception();
-        }
-    }
-
     private void remove(List<ClassicMember> gone) {
         for (ClassicMember member : gone) {
-            members.remove(member.id);
+            members.remove(member);
             member.refuse(Errors.UNKNOWN_MEMBER_ID);
         }
         if (!gone.isEmpty()) {
@@ -351,7 +348,7 @@ final class ClassicGroup {
             phaseStartNs = loop.nowNs();
             notBeforeNs = phaseStartNs + (state == State.EMPTY ? FIRST_WAIT_NS : 0);
             state = State.JOINING;
-            members.values().forEach(member -> member.refuseSync(Errors.REBALANCE_IN_PROGRESS));
+            members.all().forEach(member -> member.refuseSync(Errors.REBALANCE_IN_PROGRESS));
         }
         completeJoinIfReady();
     }
@@ -359,7 +356,7 @@ final class ClassicGroup {
     private void completeJoinIfReady() {
         if (state != State.JOINING
                 || loop.nowNs() - notBeforeNs < 0
-                || !members.values().stream().allMatch(ClassicMember::isJoining)) {
+                || !members.all().stream().allMatch(ClassicMember::isJoining)) {
             return;
         }
         generation++;
@@ -372,8 +369,8 @@ final class ClassicGroup {
         state = State.SYNCING;
         assigned = false;
         phaseStartNs = loop.nowNs();
-        protocol = ProtocolChoice.vote(members.values());
-        members.values().forEach(this::answerJoin);
+        protocol = ProtocolChoice.vote(members.all());
+        members.all().forEach(this::answerJoin);
     }
 
     private void answerJoin(ClassicMember member) {
@@ -384,7 +381,7 @@ final class ClassicGroup {
                 .setLeader(leader().id)
                 .setMemberId(member.id);
         if (member == leader()) {
-            members.values()
+            members.all()
                     .forEach(each -> response.members()
                             .add(new JoinGroupResponseMember()
                                     .setMemberId(each.id)
@@ -402,13 +399,13 @@ final class ClassicGroup {
         Map<String, byte[]> byMember = new HashMap<>();
         assignments.forEach(each -> byMember.put(each.memberId(), each.assignment()));
         List<GroupRoster.Seat> seats = new ArrayList<>();
-        for (ClassicMember member : members.values()) {
+        for (ClassicMember member : members.all()) {
             member.assignment = byMember.getOrDefault(member.id, new byte[0]);
             seats.add(new GroupRoster.Seat(member.id, member.terms, member.assignment));
         }
         int stored = generation;
         GroupRoster roster = new GroupRoster(protocolType, protocol, seats);
-        write(roster.toOffsets(stored))
+        write(KafkaGroups.afterTransactions(roster.toOffsets(stored)))
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, roster.outline(), stored))
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, GroupRoster.EMPTY, stored))
                 .whenComplete((done, thrown) -> {
@@ -420,7 +417,7 @@ final class ClassicGroup {
 
     private CompletableFuture<Void> writeIfFull(Throwable thrown, GroupRoster smaller, int stored) {
         return Futures.is(thrown, Failure.Code.FULL) && generation == stored
-                ? write(Map.of(GroupRoster.NAME, smaller.toOffset(stored)))
+                ? write(KafkaGroups.afterTransactions(Map.of(GroupRoster.NAME, smaller.toOffset(stored))))
                 : failedFuture(thrown);
     }
 
@@ -430,7 +427,7 @@ final class ClassicGroup {
             return;
         }
         state = State.STABLE;
-        for (ClassicMember member : members.values()) {
+        for (ClassicMember member : members.all()) {
             if (member.syncing != null) {
                 member.heardNs = loop.nowNs();
                 member.syncing.complete(assignment(member));
@@ -447,36 +444,28 @@ final class ClassicGroup {
     }
 
     private CompletableFuture<Void> write(Map<String, Offset> offsets) {
+        return used(register.write(order.addTo(idleness.onUse(offsets), listeners.version())));
+    }
+
+    private CompletableFuture<Void> used(CompletableFuture<Void> written) {
         usedNs = loop.nowNs();
-        return register.write(order.addTo(idleness.onUse(offsets), listeners.version()))
-                .whenComplete((done, thrown) -> {
-                    if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
-                        depose();
-                    }
-                });
+        return written.whenComplete((done, thrown) -> {
+            if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
+                depose();
+            }
+        });
     }
 
     private ClassicMember leader() {
-        return members.values().iterator().next();
+        return members.all().iterator().next();
     }
 
     private ClassicMember current(String id, @Nullable String instanceId, int claimedGeneration) {
-        ClassicMember member = member(id, instanceId);
+        ClassicMember member = members.named(id, instanceId);
         if (claimedGeneration != generation) {
             throw Errors.ILLEGAL_GENERATION.exception();
         }
         member.heardNs = loop.nowNs();
-        return member;
-    }
-
-    private ClassicMember member(String id, @Nullable String instanceId) {
-        ClassicMember member = members.get(id);
-        if (member == null) {
-            ClassicMember holder = instance(instanceId);
-            boolean fenced = holder != null && holder.succeeds(id, resumedGeneration);
-            throw (fenced ? Errors.FENCED_INSTANCE_ID : Errors.UNKNOWN_MEMBER_ID).exception();
-        }
-        member.hasUsedId = true;
         return member;
     }
 
@@ -485,14 +474,5 @@ final class ClassicGroup {
         if (caller.connectedNs() - member.sinceNs < 0) {
             throw caller.refuseAsLate();
         }
-    }
-
-    private @Nullable ClassicMember instance(@Nullable String instanceId) {
-        return instanceId == null
-                ? null
-                : members.values().stream()
-                        .filter(member -> instanceId.equals(member.instanceId()))
-                        .findAny()
-                        .orElse(null);
     }
 }

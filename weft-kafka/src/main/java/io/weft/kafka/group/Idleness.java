@@ -31,6 +31,9 @@ final class Idleness {
 
     private boolean committed;
     private boolean hasOffsets;
+
+    /** Whether it held offsets for a transaction when it was taken. Each sweep takes it anew. */
+    private final boolean holds;
     /** Empty once the group has been used here. */
     private String sum;
 
@@ -39,6 +42,7 @@ final class Idleness {
         seconds = idle.offset();
         retentionMs = stored.getOrDefault(RETENTION, new Offset(0, "")).offset();
         swept = seconds > 0 || !idle.note().isEmpty();
+        holds = stored.containsKey(KafkaGroups.PENDING);
         sum = sum(stored) + UNIT;
         note(stored);
     }
@@ -56,6 +60,12 @@ final class Idleness {
     void onCommit(long askedMs) {
         committed = true;
         retentionMs = Math.max(retentionMs, askedMs);
+    }
+
+    /** The shard stores that the group is in use, if these offsets take effect. */
+    void onHold(Map<String, Offset> offsets) {
+        committed = true;
+        onUse(offsets);
     }
 
     /** The first sweep after a commit leaves the group alone. Loading it anew would forget which connection sets which offset. */
@@ -83,7 +93,7 @@ final class Idleness {
     Map<String, Offset> onSweep(long passedNs, long expiryNs) {
         seconds += swept ? TimeUnit.NANOSECONDS.toSeconds(passedNs) : 0;
         long keptNs = Math.max(expiryNs, TimeUnit.MILLISECONDS.toNanos(retentionMs));
-        boolean ends = swept && (!hasOffsets || TimeUnit.SECONDS.toNanos(seconds) >= keptNs);
+        boolean ends = swept && !holds && (!hasOffsets || TimeUnit.SECONDS.toNanos(seconds) >= keptNs);
         swept = true;
         return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(seconds, sum));
     }

@@ -168,7 +168,7 @@ public final class KafkaCoordinator {
     }
 
     /** Refuses a name that the caller may not use. */
-    private static void check(Caller caller, String name) {
+    public static void check(Caller caller, String name) {
         if (!GroupMessages.isValidName(name) || GroupMessages.isReserved(name)) {
             throw Errors.INVALID_GROUP_ID.exception();
         } else if (!caller.principal().may(Right.GROUP, name)) {

@@ -3,6 +3,7 @@ package io.weft.kafka.group;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
+import io.weft.client.KafkaGroups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -16,6 +17,7 @@ import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -45,6 +48,8 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Commits, fetches and deletes a group's offsets, which are the named offsets {@code TOPIC/PARTITION} of a Weft group. */
@@ -83,7 +88,26 @@ public final class Offsets {
         }
     }
 
+    private interface Store extends BiFunction<ClassicGroup, Map<String, Offset>, CompletableFuture<Void>> {}
+
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
+        return commit(caller, request, (group, offsets) -> group.commit(caller, request, offsets), true);
+    }
+
+    /** Has the group hold offsets, which take effect if the transaction is committed with the ticket. */
+    public CompletableFuture<TxnOffsetCommitResponseData> hold(
+            Caller caller, TxnOffsetCommitRequestData request, TransactionId transaction, long ticket) {
+        OffsetCommitRequestData commit = TransactionalOffsets.asCommit(request);
+        return commit(
+                        caller,
+                        commit,
+                        (group, offsets) -> group.hold(caller, commit, transaction, ticket, offsets),
+                        false)
+                .thenApply(TransactionalOffsets::answer);
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commit(
+            Caller caller, OffsetCommitRequestData request, Store store, boolean isPlain) {
         coordinator.checkHistory(request.memberId());
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<Row> rows = admit(caller, request, response);
@@ -103,11 +127,12 @@ public final class Offsets {
                     return store(
                             caller,
                             request,
-                            rows.stream().filter(Row::isAdmitted).toList());
+                            rows.stream().filter(Row::isAdmitted).toList(),
+                            store);
                 })
                 .handle((stored, thrown) -> {
                     if (thrown != null) {
-                        short error = commitError(caller, thrown).code();
+                        short error = (isPlain ? commitError(caller, thrown) : KafkaCoordinator.error(thrown)).code();
                         rows.stream().filter(Row::isAdmitted).forEach(row -> row.answer.setErrorCode(error));
                     }
                     return response;
@@ -138,7 +163,7 @@ public final class Offsets {
         return rows;
     }
 
-    private CompletableFuture<Void> store(Caller caller, OffsetCommitRequestData request, List<Row> rows) {
+    private CompletableFuture<Void> store(Caller caller, OffsetCommitRequestData request, List<Row> rows, Store store) {
         Map<String, Offset> offsets = new HashMap<>();
         rows.forEach(row -> offsets.put(
                 name(row.fork.partition()), CommitStamps.stamp(row.committed.toStored(), topics.rebased())));
@@ -146,7 +171,7 @@ public final class Offsets {
                 caller,
                 request.groupId(),
                 request.generationIdOrMemberEpoch() < 0,
-                group -> group.commit(caller, request, offsets));
+                group -> store.apply(group, offsets));
     }
 
     /**
@@ -288,10 +313,7 @@ public final class Offsets {
     private static OffsetFetchResponseData answer(
             Caller caller, OffsetFetchRequestData request, Map<String, Offset> offsets, int epoch, Errors error) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error.code());
-        Errors ofPartition = error == Errors.COORDINATOR_LOAD_IN_PROGRESS && request.requireStable()
-                ? Errors.UNSTABLE_OFFSET_COMMIT
-                : error;
-        Committed absent = ofPartition == Errors.UNSTABLE_OFFSET_COMMIT ? ASK_AGAIN : Committed.NOTHING;
+        Set<String> pending = pending(offsets);
         Map<String, Set<Integer>> answered = new HashMap<>();
         for (OffsetFetchRequestTopic topic : request.topics() == null ? stored(caller, offsets) : request.topics()) {
             boolean visible = TopicTable.maySee(caller.principal(), topic.name());
@@ -304,8 +326,12 @@ public final class Offsets {
                 if (!ofName.add(partition)) {
                     continue;
                 }
-                Offset offset = valid ? offsets.get(topic.name() + "/" + partition) : null;
-                Committed committed = offset == null ? absent : Committed.of(offset);
+                String name = topic.name() + "/" + partition;
+                boolean unstable = request.requireStable()
+                        && (error == Errors.COORDINATOR_LOAD_IN_PROGRESS || (valid && pending.contains(name)));
+                Errors ofPartition = unstable ? Errors.UNSTABLE_OFFSET_COMMIT : error;
+                Offset offset = valid ? offsets.get(name) : null;
+                Committed committed = unstable ? ASK_AGAIN : offset == null ? Committed.NOTHING : Committed.of(offset);
                 ofTopic.partitions()
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)
@@ -316,6 +342,12 @@ public final class Offsets {
             }
         }
         return response;
+    }
+
+    /** The names of the offsets that are held for open transactions. */
+    private static Set<String> pending(Map<String, Offset> offsets) {
+        Offset held = offsets.get(KafkaGroups.PENDING);
+        return held == null ? Set.of() : Set.copyOf(List.of(held.note().split(" ")));
     }
 
     private static Collection<OffsetFetchRequestTopic> stored(Caller caller, Map<String, Offset> offsets) {

@@ -1,7 +1,6 @@
 package io.weft.kafka.produce;
 
 import io.weft.kafka.common.CompressedRecords;
-import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.InvalidRecordException;
@@ -34,6 +33,15 @@ final class Append {
 
     /** How many opens its stream had begun when it arrived. */
     long opensBefore;
+
+    /** In a transaction: how many aborts its stream knew of when it arrived. */
+    long abortsBefore;
+
+    /** In a transaction: whether its connection had another batch unanswered when it came. Only such a producer fills its batches while it waits. */
+    boolean hasCompany;
+
+    /** Whether it has been published in vain, and queued again. */
+    boolean wasTakenBack;
 
     /** See {@link BatchOrigin#follows}. */
     long follows;
@@ -87,8 +95,8 @@ final class Append {
         }
         sequence = batch.baseSequence();
         records = ((MemoryRecords) data.records()).buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-        if (batch.isTransactional() || batch.isControlBatch()) {
-            throw Errors.INVALID_TXN_STATE.exception(Discovery.NO_TRANSACTIONS);
+        if (batch.isControlBatch() || (batch.isTransactional() && !batch.hasProducerId())) {
+            throw new InvalidRecordException("the batch is a control batch, or is transactional with no producer id");
         } else if (count() < 1 || batch.lastOffset() - batch.baseOffset() != count() - 1) {
             throw new InvalidRecordException("the batch's count of records does not match its offsets");
         } else if (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0)) {
@@ -134,6 +142,17 @@ final class Append {
     /** The same in every retry. Some clients leave the highest timestamp unset. */
     int stamp() {
         return ProducerIds.stamp(batch.producerId(), Math.max(batch.maxTimestamp(), batch.baseTimestamp()));
+    }
+
+    /** How far its sequence lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
+    int distanceFrom(long count) {
+        return (sequence - (int) count) << 1 >> 1;
+    }
+
+    void takeBack() {
+        wasTakenBack = true;
+        unpackedRecords = 0;
+        unpackedBytes = 0;
     }
 
     void succeed(long firstPosition) {

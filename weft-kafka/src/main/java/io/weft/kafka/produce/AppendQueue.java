@@ -68,6 +68,23 @@ abstract class AppendQueue {
         ownEnd = position + messages;
     }
 
+    /** Answers a batch whose last part has its outcome, which for all but a transaction's is a position. */
+    void onStored(Append append, long publisherId, long firstPosition) {
+        CompressedRecords compressed = append.compressed();
+        if (compressed != null) {
+            context.produced().onOrdered(firstPosition, publisherId, compressed);
+        }
+        append.succeed(firstPosition);
+    }
+
+    /** The last part of a batch has failed in flight. */
+    void onFailed(Append append, Errors error, @Nullable String message) {
+        append.fail(error, message);
+        giveUp(Errors.REQUEST_TIMED_OUT, message);
+    }
+
+    abstract void close();
+
     /** What a client is told if another listener or connection has opened the name. */
     abstract Errors ifFenced();
 
@@ -116,7 +133,7 @@ abstract class AppendQueue {
         int unpackedBefore = append.unpackedRecords;
         MessageBatch batch;
         try {
-            if (append.batch.hasProducerId()) {
+            if (append.batch.hasProducerId() && !append.batch.isTransactional()) {
                 // A recovery may have begun another history while it waited.
                 context.ids().check(append.batch.producerId());
             }
@@ -216,14 +233,10 @@ abstract class AppendQueue {
 
         @Override
         public void onOrdered(long firstPosition, int messages) {
-            CompressedRecords compressed = append.compressed();
-            if (compressed != null) {
-                context.produced().onOrdered(firstPosition, publisherId, compressed);
-            }
             land();
             AppendQueue.this.onOrdered(sequence, messages, firstPosition);
             if (isLastPart) {
-                append.succeed(firstPosition);
+                onStored(append, publisherId, firstPosition);
             }
             pumpLater();
         }
@@ -233,9 +246,11 @@ abstract class AppendQueue {
             land();
             boolean tooLarge = failure instanceof LostException && failure.code() == Failure.Code.INVALID;
             if (isLastPart) {
-                append.fail(tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
+                AppendQueue.this.onFailed(
+                        append, tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
+            } else {
+                giveUp(Errors.REQUEST_TIMED_OUT, failure.getMessage());
             }
-            giveUp(Errors.REQUEST_TIMED_OUT, failure.getMessage());
             pumpLater();
         }
 

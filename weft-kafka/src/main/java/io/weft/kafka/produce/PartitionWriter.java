@@ -63,6 +63,7 @@ final class PartitionWriter extends AppendQueue {
     }
 
     /** It is idle. A later writer of the partition will know its last write. */
+    @Override
     void close() {
         dropPublisher();
         lateRequests.close();

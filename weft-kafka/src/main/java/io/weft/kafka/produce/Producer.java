@@ -7,13 +7,16 @@ import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.Quirks;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.Verdicts;
+import io.weft.kafka.offset.PartitionExtents;
+import io.weft.kafka.offset.StagedOffsets;
 import io.weft.kafka.offset.StoredBatches;
-import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.publish.PartitionNames;
+import io.weft.protocol.transaction.ProducerMessages.Claim;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,9 +52,11 @@ public final class Producer {
     private final BatchOrigin origin;
     private final StoredBatches stored;
     private final KafkaJsSends sends;
-    private final Map<Key, Sequence> sequences = new HashMap<>();
+    private final Map<Record, AppendQueue> sequences = new HashMap<>();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
+
+    private int transactionalRequests;
 
     /**
      * What the connections of one loop share.
@@ -64,6 +69,7 @@ public final class Producer {
             IssuedIds ids,
             Listeners listeners,
             TopicTable topics,
+            PartitionExtents extents,
             Unpacker unpacker,
             ProducedBatches produced,
             Budget unanswered,
@@ -72,6 +78,8 @@ public final class Producer {
             Supplier<SharedSettings> shared) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
+
+    private record StreamKey(Claim producer, String partition) {}
 
     public Producer(Context context, PartitionWriters writers, BatchOrigin origin) {
         this.context = context;
@@ -86,9 +94,6 @@ public final class Producer {
      * again without a pause if it is refused.
      */
     public CompletableFuture<InitProducerIdResponseData> newId(Caller caller, InitProducerIdRequestData request) {
-        if (request.transactionalId() != null) {
-            throw Errors.UNSUPPORTED_VERSION.exception(Discovery.NO_TRANSACTIONS);
-        }
         return context.weft().publisher().openAsync().handle((publisher, thrown) -> {
             if (thrown != null) {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
@@ -123,6 +128,7 @@ public final class Producer {
     private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request) {
         ProduceResponseData response = new ProduceResponseData();
         CompletableFuture<ProduceResponseData> answered = new CompletableFuture<>();
+        StagedOffsets staged = request.transactionalId() == null ? null : new StagedOffsets();
         AtomicInteger left = new AtomicInteger(1);
         Runnable onAnswered = () -> {
             if (left.decrementAndGet() == 0) {
@@ -146,8 +152,11 @@ public final class Producer {
                     append.timeoutMs = request.timeoutMs();
                     context.topics().checkBatch(topic.name(), append.batch.sizeInBytes());
                     checkServed(caller, append);
-                    Consumer<Append> queue =
-                            append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
+                    Consumer<Append> queue = queueOf(caller, request, append);
+                    if (staged != null) {
+                        staged.add(topic.name(), answer);
+                        append.hasCompany = transactionalRequests > 0 || left.get() > 1;
+                    }
                     append.followsRefusal =
                             !refused.isEmpty() && refused.remove(Objects.hash(topic.name(), data.index()));
                     left.incrementAndGet();
@@ -161,6 +170,11 @@ public final class Producer {
             }
         }
         onAnswered.run();
+        if (staged != null) {
+            transactionalRequests++;
+            answered.thenRun(() -> transactionalRequests--);
+            return staged.number(context.extents(), caller.principal(), answered);
+        }
         return request.acks() == 0 ? answered : answered.thenCompose(stored::number);
     }
 
@@ -190,14 +204,12 @@ public final class Producer {
     public void abandon() {
         origin.abandoned = true;
         sequences.values().forEach(context.open()::remove);
-        List.copyOf(sequences.values()).forEach(Sequence::close);
+        List.copyOf(sequences.values()).forEach(AppendQueue::close);
         sequences.clear();
     }
 
     private void check(Principal principal, ProduceRequestData request, String topic, int partition) {
-        if (request.transactionalId() != null) {
-            throw Errors.INVALID_TXN_STATE.exception(Discovery.NO_TRANSACTIONS);
-        } else if (request.acks() < -1 || request.acks() > 1) {
+        if (request.acks() < -1 || request.acks() > 1 || (request.acks() == 0 && request.transactionalId() != null)) {
             throw Errors.INVALID_REQUIRED_ACKS.exception();
         }
         context.topics().check(principal, Right.PUBLISH, topic, partition).maybeThrow();
@@ -212,6 +224,16 @@ public final class Producer {
         }
     }
 
+    private Consumer<Append> queueOf(Caller caller, ProduceRequestData request, Append append) {
+        if (append.batch.isTransactional() != (request.transactionalId() != null)) {
+            throw Errors.INVALID_TXN_STATE.exception(
+                    "a batch is transactional exactly if its request has a transactional.id");
+        } else if (request.transactionalId() != null) {
+            return stream(caller, request.transactionalId(), append)::add;
+        }
+        return append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
+    }
+
     private Consumer<Append> writer(Caller caller, Append append) {
         boolean apart = caller.quirks().mayHaveHome(caller.version(), append.batch);
         boolean ofKafkaJs = apart && caller.quirks().renumbers(caller.version(), append.batch);
@@ -221,18 +243,32 @@ public final class Producer {
         return added -> writers.add(key, added);
     }
 
-    private Sequence sequence(Caller caller, Append append) {
+    private AppendQueue sequence(Caller caller, Append append) {
         context.ids().check(append.batch.producerId());
         boolean renumbered = caller.quirks().renumbers(caller.version(), append.batch);
         Key key = new Key(append.batch.producerId(), append.topic, append.partition, renumbered);
-        Sequence known = sequences.get(key);
+        return sequence(key, () -> {
+            String name = name(caller.principal(), key);
+            return renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
+        });
+    }
+
+    private AppendQueue stream(Caller caller, String transactionalId, Append append) {
+        StreamKey key = new StreamKey(
+                Verdicts.claim(
+                        caller.principal(), transactionalId, append.batch.producerId(), append.batch.producerEpoch()),
+                append.topic + "/" + append.partition);
+        boolean renumbers = caller.quirks().judgesWholeSends(caller.version());
+        return sequence(key, () -> new StagedSequence(context, key.producer, key.partition, renumbers));
+    }
+
+    private AppendQueue sequence(Record key, Supplier<AppendQueue> ifNew) {
+        AppendQueue known = sequences.get(key);
         if (known != null) {
             context.open().touch(known);
             return known;
         }
-        String name = name(caller.principal(), key);
-        Sequence sequence =
-                renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
+        AppendQueue sequence = ifNew.get();
         context.open().add(sequence, () -> {
             sequences.remove(key);
             sequence.close();

@@ -79,6 +79,7 @@ class Sequence extends AppendQueue {
     }
 
     /** What has been published still gets its outcome. */
+    @Override
     void close() {
         closed = true;
         giveUp(Errors.REQUEST_TIMED_OUT, "the connection has closed");
@@ -87,7 +88,7 @@ class Sequence extends AppendQueue {
     @Override
     boolean decide(Append append) {
         Publisher current = openFor(append);
-        if (current != null && distance(append, next) == 0) {
+        if (current != null && append.distanceFrom(next) == 0) {
             if (!noted.equals(heeded) && noted.isAt(term, next)) {
                 heeded = noted;
                 failQueue(Errors.REQUEST_TIMED_OUT, "another connection has reported this batch as missing");
@@ -123,7 +124,7 @@ class Sequence extends AppendQueue {
                                     append.topic,
                                     current.id(),
                                     after.get().position(),
-                                    -distance(append, after.get().orderedBefore())));
+                                    -append.distanceFrom(after.get().orderedBefore())));
             return false;
         } else if (!isExcused(append) && !noted.equals(GapNote.of(term, next, current.id()))) {
             noteGap(current);
@@ -168,7 +169,7 @@ class Sequence extends AppendQueue {
     /** Where a batch with this one's sequence and count lies, if the name's outcomes show it. */
     final Optional<Long> knownPosition(Append append) {
         return known().filter(outcome -> append.term() == term
-                        && distance(append, outcome.orderedBefore()) == 0
+                        && append.distanceFrom(outcome.orderedBefore()) == 0
                         && outcome.messages() == append.count())
                 .findFirst()
                 .map(OpenPublisher.Outcome::position);
@@ -253,13 +254,8 @@ class Sequence extends AppendQueue {
     }
 
     private static boolean liesBefore(Append append, long count) {
-        int back = -distance(append, count);
+        int back = -append.distanceFrom(count);
         return back >= append.count() && back <= count;
-    }
-
-    /** How far a batch's sequence lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
-    private static int distance(Append append, long count) {
-        return (append.sequence - (int) count) << 1 >> 1;
     }
 
     final void open(Append append) {

@@ -6,10 +6,12 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Operations;
+import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.transaction.ProducerMessages;
 import io.weft.protocol.wire.MalformedException;
 import java.util.AbstractList;
 import java.util.Collection;
@@ -38,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells clients of listeners, partitions and coordinators, on the control loop. */
 public final class Discovery {
-    public static final String NO_TRANSACTIONS = "Weft does not offer transactions: leave transactional.id unset";
-
     private static final int FIRST_BY_ID = 12;
 
     private final String clusterId;
@@ -106,8 +106,11 @@ public final class Discovery {
     }
 
     public FindCoordinatorResponseData coordinator(Caller caller, FindCoordinatorRequestData request) {
-        if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
-            throw Errors.UNSUPPORTED_VERSION.exception(NO_TRANSACTIONS);
+        if (request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
+            // Only this response can tell the cause.
+            Verdicts.claim(caller.principal(), request.key(), ProducerMessages.NO_PRODUCER, -1);
+        } else if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+            throw Errors.UNSUPPORTED_VERSION.exception("Weft does not offer share groups");
         } else if (!caller.principal().may(Right.GROUP, request.key())) {
             throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
         }

@@ -54,7 +54,7 @@ public final class Outcomes {
     /** The key has no message from the value on, and its shard does not know what lies below. This copy goes no further. */
     public static final byte BELOW_FLOOR = 11;
 
-    /** Final, in place of {@link #ORDERED} for a transactor's batch: it is stored, and gets its position if the transaction commits. */
+    /** Final, in place of {@link #ORDERED} for a transactor's batch: it is stored, and gets its position if the transaction commits. For a Kafka producer the value is {@link io.weft.protocol.transaction.ProducerMessages.Staged}. */
     public static final byte STAGED = 12;
     /** Final, and ends a transactor's epoch. The value is the ordinal of an {@link io.weft.protocol.transaction.AbortCause}. */
     public static final byte ABORTED = 13;

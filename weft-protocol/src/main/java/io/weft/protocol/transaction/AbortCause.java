@@ -23,7 +23,11 @@ public enum AbortCause {
     RECOVERED(Code.NOT_FOUND, "the cluster was recovered or restored while it was open"),
     NO_DISK_SPACE(
             Code.FULL,
-            "open transactions took half of a broker's free space, and it pinned the most: commit more often, or add disks");
+            "open transactions took half of a broker's free space, and it pinned the most: commit more often, or add disks"),
+    TOO_MANY_OFFSETS(
+            Code.FULL,
+            "it has offsets of over " + TransactionMessages.MAX_GROUPS
+                    + " groups, or was sent offsets thousands of times: send them once, before the commit");
 
     private static final AbortCause[] ALL = values();
 

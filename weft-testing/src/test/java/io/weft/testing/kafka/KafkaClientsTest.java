@@ -327,8 +327,7 @@ class KafkaClientsTest extends OnThreeListeners {
     void whatIsNotOfferedIsRefused() throws Exception {
         cluster.create("taken", 2);
         try (Admin admin = cluster.admin();
-                KafkaProducer<String, String> producer = cluster.producer();
-                KafkaProducer<String, String> transactional = cluster.producer("transactional.id=t")) {
+                KafkaProducer<String, String> producer = cluster.producer()) {
             NewTopic stamped =
                     new NewTopic("stamped", 1, (short) 1).configs(Map.of("message.timestamp.type", "LogAppendTime"));
 
@@ -338,7 +337,6 @@ class KafkaClientsTest extends OnThreeListeners {
             assertThatThrownBy(() ->
                             admin.describeAcls(AclBindingFilter.ANY).values().get())
                     .hasCauseInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(transactional::initTransactions).hasMessageContaining("does not offer transactions");
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>("__weft_log", "v"))
                             .get())
                     .hasCauseInstanceOf(InvalidTopicException.class);

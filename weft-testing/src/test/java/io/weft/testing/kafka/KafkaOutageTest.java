@@ -239,7 +239,7 @@ class KafkaOutageTest extends OnThreeListeners {
 
     @ParameterizedTest
     @ValueSource(strings = {"librdkafka", "built-on-it"})
-    void librdkafkaIsRefusedTransactionsWithAnErrorThatItDoesNotRetry(String software) throws Exception {
+    void librdkafkaIsRefusedAReservedTransactionalIdWithAnErrorThatItDoesNotRetry(String software) throws Exception {
         try (Line line = line(1)) {
             line.call(
                     new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"),
@@ -247,12 +247,12 @@ class KafkaOutageTest extends OnThreeListeners {
                     ApiVersionsResponseData.class);
 
             FindCoordinatorResponseData answer = line.call(
-                    new FindCoordinatorRequestData().setKey("t").setKeyType((byte) 1),
+                    new FindCoordinatorRequestData().setKey("__weft_t").setKeyType((byte) 1),
                     2,
                     FindCoordinatorResponseData.class);
 
             assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
-            assertThat(answer.errorMessage()).contains("does not offer transactions");
+            assertThat(answer.errorMessage()).contains("may not start with __weft_");
         }
     }
 

@@ -9,10 +9,12 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.produce.BatchOrigin;
 import io.weft.kafka.produce.BusyProducers;
 import io.weft.kafka.produce.IssuedIds;
@@ -41,15 +43,19 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /** A listener's side for producers, without sockets, on a node of the simulator. */
 final class SimListener {
     final Listeners listeners;
+    final Producer.Context context;
 
     private final SimCluster cluster;
     private final Loop loop;
     private final Weft weft;
-    private final Producer.Context context;
     private final PartitionWriters writers;
     private long logEnd;
 
     SimListener(SimCluster cluster, int node) {
+        this(cluster, node, ofSeconds(1));
+    }
+
+    private SimListener(SimCluster cluster, int node, Duration toStart) {
         this.cluster = cluster;
         SimHost host = Objects.requireNonNull(cluster.machine(node).host());
         loop = host.newLoop("kafka");
@@ -58,12 +64,14 @@ final class SimListener {
         long none = Long.MAX_VALUE;
         SharedSettings settings = new SharedSettings(1, 1, none, none, none, none, 1 << 20);
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_PRODUCERS);
+        TopicTable topics = new TopicTable(loop, weft, node);
         context = new Producer.Context(
                 loop,
                 weft,
                 IssuedIds.of(weft, host.historyGate()),
                 listeners,
-                new TopicTable(loop, weft, node),
+                topics,
+                new PartitionExtents(loop, weft.log(), topics, () -> LeaderEpochs.NONE),
                 new Unpacker(),
                 new ProducedBatches(share, 8, () -> 0),
                 new Budget(loop, share, 1),
@@ -71,7 +79,18 @@ final class SimListener {
                 new OpenQueues(loop, share, 1 << 20),
                 () -> settings);
         writers = new PartitionWriters(List.of(context), share);
-        cluster.world().run(ofSeconds(1));
+        if (!toStart.isZero()) {
+            cluster.world().run(toStart);
+        }
+    }
+
+    /** One that has yet to hear from its cluster. It may be made while the world runs. */
+    static SimListener starting(SimCluster cluster, int node) {
+        return new SimListener(cluster, node, Duration.ZERO);
+    }
+
+    Producer newProducer() {
+        return new Producer(context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, () -> {}));
     }
 
     long wallMs() {

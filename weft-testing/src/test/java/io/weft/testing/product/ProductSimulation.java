@@ -25,6 +25,7 @@ public final class ProductSimulation {
     private final OffsetBook book;
     private final Writers writers;
     private final Transactors transactors;
+    private final KafkaTransactors kafkaTransactors;
     private final Audience audience;
     private final Operator operator;
     private final TopicOperator topics;
@@ -41,6 +42,7 @@ public final class ProductSimulation {
         book = new OffsetBook(stage);
         writers = new Writers(stage);
         transactors = new Transactors(stage, writers);
+        kafkaTransactors = new KafkaTransactors(stage, writers);
         audience = new Audience(stage, book);
         operator = new Operator(stage, book);
         topics = new TopicOperator(stage, operator, writers);
@@ -85,6 +87,7 @@ public final class ProductSimulation {
         List<Runnable> commands = drawCommands();
         writers.start();
         transactors.start();
+        kafkaTransactors.start();
         FaultSpells faults = new FaultSpells(stage);
         for (int i = 0; i < COMMANDS_IN_A_ROUND; i++) {
             stage.world.run(stage.upTo(ofSeconds(6)));
@@ -92,6 +95,7 @@ public final class ProductSimulation {
         }
         faults.end();
         transactors.stop();
+        kafkaTransactors.stop();
         writers.stop();
     }
 

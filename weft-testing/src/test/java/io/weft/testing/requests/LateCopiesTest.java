@@ -7,8 +7,6 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
-import io.weft.client.Transaction;
-import io.weft.client.Transactor;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.KeyId;
@@ -50,10 +48,6 @@ import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
-import io.weft.protocol.transaction.PrepareCommit;
-import io.weft.protocol.transaction.TransactionMessages.AbortTransaction;
-import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
-import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.formats.WireTypes;
 import java.time.Duration;
@@ -61,7 +55,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -104,12 +97,14 @@ class LateCopiesTest {
             "KeepPresent",
             "ListGroups",
             "ListLeftKeys",
+            "ListProducers",
             "ListSettings",
             "ListUnfitBrokers",
             "ListTopics",
             "ListTransactions",
             "ListUsers",
             "Locate",
+            "OfferOffsets",
             "PlanSelectedRead",
             "ReadFence",
             "ReadSnapshot",
@@ -144,7 +139,7 @@ class LateCopiesTest {
     }
 
     static Stream<Case> cases() {
-        return Stream.of(adminsCases(), groupsCases(), deliveriesCases(), publishersCases(), transactionsCases())
+        return Stream.of(adminsCases(), groupsCases(), deliveriesCases(), publishersCases(), TransactionCases.all())
                 .flatMap(List::stream);
     }
 
@@ -355,25 +350,6 @@ class LateCopiesTest {
                         LateCopiesTest::openNamed));
     }
 
-    private static List<Case> transactionsCases() {
-        return List.of(new Case(
-                "a commit and two aborts, then a reset and the name's next transaction",
-                List.of(OpenTransactor.class, PrepareCommit.class, EndTransaction.class, AbortTransaction.class),
-                o -> {
-                    Transactor transactor = openTransactor(o);
-                    Reader member = o.member(ReaderBuilder::fromEnd);
-                    o.await(stage(o, transactor.beginAsync(member)).commitAsync());
-                    o.await(stage(o, transactor.beginAsync()).abortAsync());
-                    stage(o, transactor.beginAsync());
-                    o.await(o.admin.transactions().abort(NAME));
-                    o.await(member.closeAsync());
-                },
-                o -> {
-                    o.await(o.groups.resetAsync(GROUP, 10));
-                    stage(o, openTransactor(o).beginAsync());
-                }));
-    }
-
     @ParameterizedTest
     @MethodSource("cases")
     void lateCopiesChangeNothing(Case late) {
@@ -470,17 +446,6 @@ class LateCopiesTest {
 
     private static void commit(Operator o, long fence, String name, long offset) {
         o.await(o.groups.commitOffsetsAsync(GROUP, fence, Map.of(name, new Offset(offset, ""))));
-    }
-
-    private static Transactor openTransactor(Operator o) {
-        return o.await(o.weft.transactor(NAME).timeout(Duration.ofHours(1)).openAsync());
-    }
-
-    private static Transaction stage(Operator o, CompletableFuture<Transaction> begun) {
-        Transaction transaction = o.await(begun);
-        transaction.publish("orders", new byte[1]);
-        o.run(1);
-        return transaction;
     }
 
     private static Publisher openNamed(Operator o) {

@@ -1,0 +1,54 @@
+# How do Kafka's transactions fit positions at the commit?
+
+## The problem
+
+Streams' and Flink's exactly-once modes, and any producer with a `transactional.id`, were refused. [Weft's own transactions](transactions.md) had the mechanism, but Kafka's protocol differs in four ways.
+
+- A producer writes through several listeners, with a sequence for each partition.
+- An abort ends no epoch, and no request names its transaction.
+- `EndTxn` names neither the batches nor the groups.
+- A group's members are known only to a listener.
+
+## Where the state lives
+
+| Option | Why not |
+| --- | --- |
+| A coordinator in one listener, as for groups | A takeover, a fence and a second copy of what the shard decides anyway |
+| A row for each connection | Nothing in a descriptor could carry Kafka's sequence, so a retry through another listener would be staged twice |
+| A row for each partition and transaction | An open, and so one more commit, before each transaction's first batch |
+| **A row for each partition and epoch, and all else in the shard** | Chosen. A listener keeps only what it has told each connection |
+
+The offset in a send's answer needs the number of records that the transaction has in that partition. The connection that carries batches never sees an `EndTxn`, so the shard puts that number in the value of `STAGED`.
+The partition's end is asked while the batch is being staged, so it adds no wait.
+
+## Late requests
+
+With librdkafka on Kafka 4.4, a delayed `EndTxn` committed half of the next transaction. Kafka's fix needs new Java clients. Here a request acts under the number that its connection was told, and is otherwise refused once.
+
+That would refuse every `TxnOffsetCommit`, since a group's coordinator hears of no beginning. So the shard remembers the connection that brought the last offsets. It can be late only if the client has left it, and then has either repeated the request elsewhere or aborted.
+
+For batches, one count of aborts for each connection was the first idea. A refusal for one partition would then have admitted a late batch for another, so each stream has its own.
+
+kafkajs gives a failed batch's sequence to the next one. Acknowledging that as a repeat would commit a transaction without those records. A repeat of kafkajs is therefore acknowledged only on the same connection and with the same digest.
+Refusing all repeats was not enough: when one partition of a send is refused once, kafkajs repeats the others too, and every transaction after an abort would have failed.
+
+**A wrong guess:** that `AddPartitionsToTxn` need store nothing. Three of the simulation's first six seeds had a producer give up its first batch and abort through another listener. The shard saw no open transaction, took that for an abort after the last commit, and refused it, which ends a producer.
+Accepting such aborts would tell a client that aborts after an unanswered commit that it had succeeded. So the beginning is stored, except for Java's client, which throws before it sends such an abort.
+A delayed beginning can still hide that conflict from another client. It takes a held request, a lost answer and an abort after a commit together.
+
+## Offsets
+
+| Option | Why not |
+| --- | --- |
+| Enlist the group, and then have it hold the offsets | Two commits in a row |
+| Read the transaction's number, and do both at once | A deposed shard can name the last transaction, which is committed. The group would apply the next one's offsets |
+| Confirm the shard with the root first | That check rests 50 ms between rounds |
+| **Both at once, joined by a random ticket** | Chosen. Offsets that the commit does not name are dropped |
+
+A Streams member that froze between its offsets and its commit made counts go 15, 11, 12 behind a proxy. So the roster of a new generation waits in the group's shard for what is pending, and has it aborted after a second.
+Holding back only the partitions that move would need the assignments, which the coordinator does not parse.
+
+## Forgotten ids
+
+Flink uses a new id for each task and checkpoint, and repeats a commit from any checkpoint that it restores. Ids with at most one transaction are forgotten first, and one number in each bucket says which forgotten ids are in doubt.
+Granting those of an earlier history that the backup has would be possible, but a producer that made several transactions in one epoch cannot be told from Flink. So a new history refuses them all.

@@ -1,0 +1,239 @@
+package io.weft.core.group;
+
+import io.netty.buffer.ByteBufUtil;
+import io.weft.client.KafkaGroups;
+import io.weft.core.cluster.TransactionRequests.AskDecision;
+import io.weft.core.root.Refusal;
+import io.weft.core.shard.Tenant.Owned;
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.DeleteGroup;
+import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.transaction.HoldOffsets;
+import io.weft.protocol.transaction.HoldOffsets.Held;
+import io.weft.protocol.transaction.TransactionId;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * The named offsets that one bucket's groups hold for the transactions of Kafka's producers, oldest first.
+ *
+ * <p>It keeps true that they take effect exactly if their transaction is committed with their ticket, in the order in which they and
+ * plain commits were written; and that until this is known, their group is neither deleted nor hands out partitions. So no member restores
+ * its state or reads an offset while its predecessor's transaction can still be committed. Whatever waits for a second has that aborted.
+ */
+final class PendingOffsets {
+    private static final int MAX_BYTES = 1 << 20;
+    private static final int OBJECT_BYTES = 256;
+    private static final int OFFSET_BYTES = 64;
+    private static final long PATIENCE_TICKS = Times.HOUSEKEEPING_NS / Times.TICK_NS;
+
+    private final List<Pending> pending = new ArrayList<>();
+    private int bytes;
+
+    @Sized
+    @Tag(0x41D7F29B)
+    record OffsetsHeld(String group, Held held) implements PendingCommits.Step {}
+
+    /** Those with one of the tickets take effect, and the transaction's others are dropped. */
+    @Sized
+    @Tag(0x2A6C85E3)
+    record OffsetsDecided(String group, TransactionId transaction, long[] tickets) implements PendingCommits.Step {}
+
+    private static final class Pending {
+        final String group;
+        Held held;
+
+        // Soft state.
+        long ticksToAsk = PATIENCE_TICKS;
+        int awaitedTicks;
+        boolean asking;
+
+        Pending(String group, Held held) {
+            this.group = group;
+            this.held = held;
+        }
+
+        boolean isOf(String name, TransactionId transaction) {
+            return group.equals(name) && held.transaction().equals(transaction);
+        }
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    List<OffsetsHeld> all() {
+        return pending.stream()
+                .map(each -> new OffsetsHeld(each.group, each.held))
+                .toList();
+    }
+
+    void clear() {
+        pending.clear();
+        bytes = 0;
+    }
+
+    void apply(OffsetsHeld step) {
+        pending.add(new Pending(step.group, step.held));
+        bytes += bytes(step.held);
+    }
+
+    /** {@code onCommitted} gets the offsets that take effect. */
+    void apply(OffsetsDecided step, Consumer<List<Offset>> onCommitted) {
+        LongSet tickets = new LongOpenHashSet(step.tickets);
+        for (Pending each : List.copyOf(pending)) {
+            if (each.isOf(step.group, step.transaction)) {
+                if (tickets.contains(each.held.ticket())) {
+                    override(step.group, each.held.offsets(), pending.indexOf(each));
+                    onCommitted.accept(each.held.offsets());
+                }
+                pending.remove(each);
+                bytes -= bytes(each.held);
+            }
+        }
+    }
+
+    /** A plain commit is later than all that is held. */
+    void onCommit(CommitOffsets commit) {
+        if (!pending.isEmpty()) {
+            override(commit.group(), commit.offsets(), pending.size());
+        }
+    }
+
+    static Done hold(Owned<GroupTable> bucket, HoldOffsets request) {
+        Group group = bucket.state().get(request.group());
+        if (group == null || request.fence() < group.fence()) {
+            throw new Refusal(Failure.Code.FENCED, "group " + request.group() + " has another coordinator");
+        } else if (request.fence() > group.fence()) {
+            int more = request.held().stream().mapToInt(PendingOffsets::bytes).sum();
+            if (bucket.state().pendingOffsets().bytes + more > MAX_BYTES) {
+                throw PendingCommits.noRoom();
+            }
+            CommitOffsets fence = new CommitOffsets(
+                    request.group(), request.fence(), List.of(), bucket.state().revision());
+            GroupQuota.check(
+                    bucket,
+                    fence,
+                    List.of(),
+                    request.held().stream()
+                            .flatMap(held -> held.offsets().stream())
+                            .toList());
+            // The fence comes last, since it tells a repeat that all is there.
+            request.held()
+                    .forEach(held -> bucket.record(PendingCommits.encode(new OffsetsHeld(request.group(), held))));
+            Coordinator.record(bucket, fence);
+        }
+        return new Done();
+    }
+
+    /** Does nothing unless the group holds offsets for the transaction. */
+    void decide(Owned<GroupTable> bucket, String group, TransactionId transaction, long[] tickets) {
+        if (pending.stream().anyMatch(each -> each.isOf(group, transaction))) {
+            bucket.record(PendingCommits.encode(new OffsetsDecided(group, transaction, tickets)));
+        }
+    }
+
+    /** Adds {@link KafkaGroups#PENDING} to a group's state. Its reader may be waiting for an abort, of which nobody tells the group. */
+    GroupState describe(String group, GroupState state) {
+        List<Pending> own = of(group);
+        if (own.isEmpty()) {
+            return state;
+        }
+        own.forEach(each -> each.ticksToAsk = 0);
+        String names = own.stream()
+                .flatMap(each -> each.held.offsets().stream())
+                .map(Offset::name)
+                .distinct()
+                .collect(Collectors.joining(" "));
+        List<Offset> offsets = new ArrayList<>(state.offsets());
+        offsets.add(new Offset(KafkaGroups.PENDING, own.size(), names));
+        return new GroupState(
+                state.shared(),
+                state.topics(),
+                state.generation(),
+                state.members(),
+                state.owners(),
+                state.positions(),
+                state.fence(),
+                offsets);
+    }
+
+    /** Whether a change must wait for what its group holds. If so, that is decided within about a second. */
+    boolean holdsBack(GroupMessages.Change change) {
+        boolean waits = !pending.isEmpty()
+                && (change instanceof DeleteGroup
+                        || (change instanceof CommitOffsets commit
+                                && commit.offsets().stream()
+                                        .map(Offset::name)
+                                        .anyMatch(name -> name.equals(KafkaGroups.PENDING)
+                                                || name.equals(GroupMessages.FORGET))));
+        List<Pending> own = waits ? of(change.group()) : List.of();
+        own.forEach(each -> each.awaitedTicks = Math.max(1, each.awaitedTicks));
+        return !own.isEmpty();
+    }
+
+    void onTick(Owned<GroupTable> bucket) {
+        for (Pending each : pending) {
+            each.awaitedTicks += each.awaitedTicks > 0 ? 1 : 0;
+            if (!each.asking && (each.awaitedTicks > 0 || --each.ticksToAsk < 0)) {
+                ask(bucket, each);
+            }
+        }
+    }
+
+    private void ask(Owned<GroupTable> bucket, Pending about) {
+        TransactionId transaction = about.held.transaction();
+        about.asking = true;
+        about.ticksToAsk = PATIENCE_TICKS;
+        bucket.ask(
+                transaction.bucket(),
+                new AskDecision(transaction, about.held.principal(), about.awaitedTicks > PATIENCE_TICKS),
+                status -> {
+                    about.asking = false;
+                    if (!status.open()) {
+                        decide(bucket, about.group, transaction, status.tickets());
+                    }
+                },
+                () -> about.asking = false);
+    }
+
+    /** Takes names out of the first so many that are held. */
+    private void override(String group, List<Offset> later, int end) {
+        Set<String> names = later.stream().map(Offset::name).collect(Collectors.toSet());
+        for (Pending each : pending.subList(0, end)) {
+            Held held = each.held;
+            if (each.group.equals(group) && held.offsets().stream().anyMatch(offset -> names.contains(offset.name()))) {
+                List<Offset> left = held.offsets().stream()
+                        .filter(offset -> !names.contains(offset.name()))
+                        .toList();
+                each.held = new Held(held.transaction(), held.principal(), held.ticket(), left);
+                bytes += bytes(each.held) - bytes(held);
+            }
+        }
+    }
+
+    private List<Pending> of(String group) {
+        return pending.stream().filter(each -> each.group.equals(group)).toList();
+    }
+
+    private static int bytes(Held held) {
+        return OBJECT_BYTES
+                + ByteBufUtil.utf8Bytes(held.transaction().transactor())
+                + held.offsets().stream()
+                        .mapToInt(
+                                offset -> OFFSET_BYTES + offset.name().length() + ByteBufUtil.utf8Bytes(offset.note()))
+                        .sum();
+    }
+}

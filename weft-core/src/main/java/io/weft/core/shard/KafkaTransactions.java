@@ -1,0 +1,350 @@
+package io.weft.core.shard;
+
+import io.weft.core.cluster.TransactionRequests.OpenAs;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.transaction.ProducerMessages;
+import io.weft.protocol.transaction.ProducerMessages.CheckProducer;
+import io.weft.protocol.transaction.ProducerMessages.Claim;
+import io.weft.protocol.transaction.ProducerMessages.EndProducerTransaction;
+import io.weft.protocol.transaction.ProducerMessages.EnlistOffsets;
+import io.weft.protocol.transaction.ProducerMessages.InitProducer;
+import io.weft.protocol.transaction.ProducerMessages.ListProducers;
+import io.weft.protocol.transaction.ProducerMessages.ListedProducer;
+import io.weft.protocol.transaction.ProducerMessages.ListedStream;
+import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
+import io.weft.protocol.transaction.ProducerMessages.OpenStream;
+import io.weft.protocol.transaction.ProducerMessages.OpenedStream;
+import io.weft.protocol.transaction.ProducerMessages.Phase;
+import io.weft.protocol.transaction.ProducerMessages.ProducerPage;
+import io.weft.protocol.transaction.ProducerMessages.ProducerRequest;
+import io.weft.protocol.transaction.ProducerMessages.ProducerState;
+import io.weft.protocol.transaction.ProducerMessages.Verdict;
+import io.weft.protocol.transaction.TransactionMessages;
+import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what listeners ask about Kafka's transactional producers, for one generation of a shard. {@link Transactions} stages their
+ * batches and times them out, as it does any transactor's.
+ *
+ * <p>It keeps true that an id has one producer that can act; that a request which may have been sent during an earlier transaction does
+ * nothing; and that a commit is confirmed only if it was made in this history. A transaction that the cluster aborts refuses all until
+ * its producer has asked for an abort too, so no later part of it is committed alone.
+ */
+final class KafkaTransactions {
+    private static final int MAX_STREAMS_IN_BUCKET = 16_384;
+    private static final int MAX_TICKETS = 4096;
+
+    /** A page of the list ends with the bucket that takes its producers and streams past this. */
+    private static final int LISTED_AT_ONCE = 4096;
+
+    private final BucketRange buckets;
+    private final Slices slices;
+    private final TransactorJournal journal;
+    private final Transactions transactions;
+    private final long firstId;
+
+    KafkaTransactions(
+            SequencerContext context,
+            BucketRange buckets,
+            Slices slices,
+            TransactorJournal journal,
+            Transactions transactions) {
+        this.buckets = buckets;
+        this.slices = slices;
+        this.journal = journal;
+        this.transactions = transactions;
+        this.firstId = context.firstIdentity();
+    }
+
+    /** It waits for the last commit to be settled, so that the new producer's consumer finds those offsets. */
+    void init(InitProducer request, Reply<ProducerState> reply) {
+        Claim claim = request.claim();
+        Bucket bucket = buckets.get(request.bucket());
+        Transactor earlier = bucket.transactors.named(claim.name());
+        boolean isRunning = claim.producerId() != ProducerMessages.NO_PRODUCER;
+        if (earlier == null) {
+            if (isRunning && claim.producerId() < firstId) {
+                answer(reply, ProducerState.of(Verdict.FENCED));
+            } else if (transactions.makeRoomForTransactor(bucket, request.user())) {
+                open(bucket, null, request, reply);
+            } else {
+                slices.refuse(reply, Transactions.NO_ROOM);
+            }
+        } else if (earlier.opened.principal() != claim.principal()) {
+            answer(reply, ProducerState.of(Verdict.DENIED));
+        } else if (earlier.opened.nonce() == request.nonce() || isRepeatedBump(earlier, claim)) {
+            answer(reply, state(Verdict.DONE, earlier));
+        } else if (isRunning && judge(earlier, claim) != Verdict.DONE) {
+            answer(reply, ProducerState.of(Verdict.FENCED));
+        } else if (!earlier.isSettled()) {
+            reply.fail(Transactions.UNSETTLED);
+        } else if (!isRunning && earlier.epoch() != request.replaces()) {
+            reply.send(state(Verdict.STALE, earlier));
+        } else {
+            if (earlier.open) {
+                journal.abort(earlier, AbortCause.REOPENED);
+            }
+            open(bucket, earlier, request, reply);
+        }
+    }
+
+    void check(CheckProducer request, Reply<ProducerState> reply) {
+        withUsable(request, reply, (transactor, producer) -> {
+            if (!request.records()) {
+                reply.send(state(Verdict.DONE, transactor));
+                return;
+            } else if (!producer.begun) {
+                journal.record(transactor, new TransactorChange.Begun(transactor.epoch()));
+            }
+            answer(reply, state(Verdict.DONE, transactor));
+        });
+    }
+
+    void openStream(OpenStream request, Reply<ProducerState> reply) {
+        withUsable(request, reply, (transactor, producer) -> {
+            KafkaProducer.Stream stream = producer.stream(request.partition());
+            if (request.aborts() != producer.aborts) {
+                reply.send(state(Verdict.STALE, transactor));
+            } else if (stream == null && !hasRoomForStream(transactor, request)) {
+                abort(transactor, AbortCause.NO_MEMORY, reply);
+            } else {
+                long sequence = stream == null ? 0 : stream.sequence(buckets.publishers);
+                if (stream != null && stream.idleSinceAbort && request.rewindTo() >= 0) {
+                    sequence = Math.min(sequence, request.rewindTo());
+                }
+                stream = journal.openStream(transactor, request.partition(), sequence);
+                transactions.touch(transactor);
+                OpenedStream opened = new OpenedStream(stream.identity, sequence, stream.stagedIn(transactor.number));
+                answer(reply, state(Verdict.DONE, transactor, opened));
+            }
+        });
+    }
+
+    /** An epoch's first offsets can be late for nothing. A deposed shard may name an old transaction, which then lacks the ticket. */
+    void offerOffsets(OfferOffsets request, Reply<ProducerState> reply) {
+        withUsable(request, reply, (transactor, producer) -> {
+            boolean isFirst = transactor.number == 0 && producer.offsetsFrom == 0 && producer.groups.isEmpty();
+            boolean isTimely =
+                    isFirst || producer.offsetsFrom == request.connection() || request.number() == transactor.number;
+            if (isTimely) {
+                producer.offsetsFrom = request.connection();
+            }
+            reply.send(state(isTimely ? Verdict.DONE : Verdict.STALE, transactor));
+        });
+    }
+
+    void enlistOffsets(EnlistOffsets request, Reply<ProducerState> reply) {
+        withUsable(request, reply, (transactor, producer) -> {
+            if (request.number() != transactor.number) {
+                reply.send(state(Verdict.STALE, transactor));
+            } else if (producer.tickets.size() == MAX_TICKETS
+                    || (producer.groups.size() == TransactionMessages.MAX_GROUPS
+                            && !producer.groups.contains(request.group()))) {
+                abort(transactor, AbortCause.TOO_MANY_OFFSETS, reply);
+            } else {
+                journal.record(
+                        transactor,
+                        new TransactorChange.Enlisted(transactor.epoch(), request.group(), request.ticket()));
+                answer(reply, state(Verdict.DONE, transactor));
+            }
+        });
+    }
+
+    void end(EndProducerTransaction request, Reply<ProducerState> reply) {
+        TransactorTable table = buckets.get(request.bucket()).transactors;
+        Transactor transactor = table.named(request.claim().name());
+        Verdict verdict = judge(transactor, request.claim());
+        if (transactor == null || verdict != Verdict.DONE) {
+            boolean granted = verdict == Verdict.UNKNOWN && request.commit() && wasNeverOverruled(request);
+            answer(reply, ProducerState.of(granted ? Verdict.DONE : verdict));
+            return;
+        }
+        if (!transactor.open && transactor.aborted == null && !transactor.requireProducer().begun && !request.begun()) {
+            answerLast(transactor, request.commit(), reply);
+        } else if (request.number() != transactor.number) {
+            reply.send(state(Verdict.STALE, transactor));
+        } else if (!request.commit()) {
+            transactions.touch(transactor);
+            journal.abort(transactor, AbortCause.ASKED);
+            journal.record(transactor, new TransactorChange.Resumed(transactor.epoch()));
+            answerLast(transactor, false, reply);
+        } else if (transactor.aborted != null) {
+            answer(reply, state(Verdict.ABORTED, transactor));
+        } else if (transactor.isSettled()) {
+            transactions.touch(transactor);
+            journal.commit(transactor, List.copyOf(transactor.requireProducer().groups));
+            answerLast(transactor, true, reply);
+        } else {
+            reply.fail(Transactions.UNSETTLED);
+        }
+    }
+
+    /** It waits for no grant. */
+    void list(ListProducers request, Reply<ProducerPage> reply) {
+        List<ListedProducer> found = new ArrayList<>();
+        int number = request.bucket();
+        int end = request.name().isEmpty() ? buckets.end() : number + 1;
+        for (int size = 0; number < end && size < LISTED_AT_ONCE; number++) {
+            for (Transactor transactor : buckets.get(number).transactors.all()) {
+                if (transactor.producer != null
+                        && (request.name().isEmpty() || request.name().equals(transactor.opened.name()))) {
+                    ListedProducer listed = describe(transactor, request.withStreams());
+                    found.add(listed);
+                    size += 1 + listed.streams().size();
+                }
+            }
+        }
+        reply.send(new ProducerPage(found, number));
+    }
+
+    /** A producer id lasts until its epochs are used up, or the history ends. Flink takes epoch 0 for an id that was never used. */
+    private void open(Bucket bucket, @Nullable Transactor earlier, InitProducer request, Reply<ProducerState> reply) {
+        Claim claim = request.claim();
+        TransactorChange.ProducerEpoch had =
+                earlier == null || journal.isOutdated(earlier) ? null : earlier.opened.producer();
+        boolean goesOn = had != null && had.epoch() < Short.MAX_VALUE - 1;
+        OpenTransactor asked =
+                new OpenTransactor(claim.name(), request.nonce(), request.replaces(), request.timeoutMs());
+        Transactor opened = journal.open(
+                bucket,
+                new OpenAs(claim.principal(), request.user(), asked),
+                identity -> new TransactorChange.ProducerEpoch(
+                        goesOn ? Objects.requireNonNull(had).producerId() : identity,
+                        goesOn ? Objects.requireNonNull(had).epoch() + 1 : 0,
+                        claim.producerId(),
+                        claim.epoch()));
+        transactions.touch(opened);
+        answer(reply, state(Verdict.DONE, opened));
+    }
+
+    private boolean isRepeatedBump(Transactor transactor, Claim claim) {
+        TransactorChange.ProducerEpoch named = transactor.opened.producer();
+        return named != null
+                && !journal.isOutdated(transactor)
+                && claim.producerId() != ProducerMessages.NO_PRODUCER
+                && named.askedById() == claim.producerId()
+                && named.askedInEpoch() == claim.epoch();
+    }
+
+    private Verdict judge(@Nullable Transactor transactor, Claim claim) {
+        TransactorChange.ProducerEpoch named = transactor == null ? null : transactor.opened.producer();
+        if (transactor != null && transactor.opened.principal() != claim.principal()) {
+            return Verdict.DENIED;
+        } else if (claim.producerId() < firstId) {
+            return Verdict.FENCED;
+        } else if (named == null || named.producerId() != claim.producerId()) {
+            return Verdict.UNKNOWN;
+        }
+        return named.epoch() == claim.epoch() ? Verdict.DONE : Verdict.FENCED;
+    }
+
+    /**
+     * For a producer id of this history's range that its name no longer has. Flink repeats commits from its checkpoints, however old. If
+     * the bucket issued the id and aborted nothing of it unasked, then every commit that can be asked for was made.
+     */
+    private boolean wasNeverOverruled(EndProducerTransaction request) {
+        long id = request.claim().producerId();
+        return Buckets.ofPublisher(id) == request.bucket()
+                && buckets.publishers.hasIssued(id)
+                && id > buckets.get(request.bucket()).transactors.lastOverruledId();
+    }
+
+    private boolean hasRoomForStream(Transactor transactor, OpenStream request) {
+        return buckets.get(request.bucket()).transactors.streams() < MAX_STREAMS_IN_BUCKET
+                && journal.hasRoomForStream(transactor, request.partition());
+    }
+
+    private void withUsable(
+            ProducerRequest<ProducerState> request,
+            Reply<ProducerState> reply,
+            BiConsumer<Transactor, KafkaProducer> action) {
+        Transactor transactor =
+                buckets.get(request.bucket()).transactors.named(request.claim().name());
+        Verdict verdict = judge(transactor, request.claim());
+        if (transactor == null || verdict != Verdict.DONE) {
+            answer(reply, ProducerState.of(verdict));
+        } else if (transactor.aborted != null) {
+            answer(reply, state(Verdict.ABORTED, transactor));
+        } else {
+            action.accept(transactor, transactor.requireProducer());
+        }
+    }
+
+    private void abort(Transactor transactor, AbortCause cause, Reply<ProducerState> reply) {
+        journal.abort(transactor, cause);
+        answer(reply, state(Verdict.ABORTED, transactor));
+    }
+
+    private void answerLast(Transactor transactor, boolean commit, Reply<ProducerState> reply) {
+        boolean committed = phaseOf(transactor) == Phase.COMMITTED;
+        ProducerState state = state(commit == committed ? Verdict.DONE : Verdict.CONFLICT, transactor);
+        if (committed) {
+            transactions.settlements.settle(transactor, run -> reply.send(state), reply::fail);
+        } else {
+            answer(reply, state);
+        }
+    }
+
+    private void answer(Reply<ProducerState> reply, ProducerState state) {
+        slices.reply(reply, () -> state);
+    }
+
+    private static ProducerState state(Verdict verdict, Transactor transactor) {
+        return state(verdict, transactor, null);
+    }
+
+    private static ProducerState state(Verdict verdict, Transactor transactor, @Nullable OpenedStream stream) {
+        KafkaProducer producer = transactor.producer;
+        return producer == null
+                ? new ProducerState(verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, null, null)
+                : new ProducerState(
+                        verdict,
+                        producer.named.producerId(),
+                        producer.named.epoch(),
+                        transactor.id(),
+                        producer.aborts,
+                        transactor.aborted,
+                        stream);
+    }
+
+    private static Phase phaseOf(Transactor transactor) {
+        Transactor.LastCommit last = transactor.last;
+        if (transactor.open) {
+            return Phase.OPEN;
+        } else if (transactor.aborted != null) {
+            return Phase.ABORTED;
+        } else if (last != null && last.id().next().equals(transactor.id())) {
+            return Phase.COMMITTED;
+        }
+        return transactor.number == 0 ? Phase.NEW : Phase.ABORTED;
+    }
+
+    private ListedProducer describe(Transactor transactor, boolean withStreams) {
+        KafkaProducer producer = transactor.requireProducer();
+        List<ListedStream> streams = producer.streams().stream()
+                .limit(withStreams ? Long.MAX_VALUE : 0)
+                .map(each -> new ListedStream(
+                        each.partition,
+                        each.sequence(buckets.publishers),
+                        transactor.open ? each.stagedIn(transactor.number) : 0))
+                .toList();
+        return new ListedProducer(
+                new Claim(
+                        transactor.opened.name(),
+                        transactor.opened.principal(),
+                        producer.named.producerId(),
+                        producer.named.epoch()),
+                phaseOf(transactor),
+                transactor.opened.timeoutMs(),
+                (int) TimeUnit.NANOSECONDS.toMillis(transactor.ageNs()),
+                streams);
+    }
+}

@@ -1,0 +1,280 @@
+package io.weft.kafka.transaction;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.client.Gateway;
+import io.weft.client.Weft;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Software;
+import io.weft.kafka.common.Verdicts;
+import io.weft.kafka.group.KafkaCoordinator;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.transaction.ProducerMessages.CheckProducer;
+import io.weft.protocol.transaction.ProducerMessages.Claim;
+import io.weft.protocol.transaction.ProducerMessages.EndProducerTransaction;
+import io.weft.protocol.transaction.ProducerMessages.EnlistOffsets;
+import io.weft.protocol.transaction.ProducerMessages.InitProducer;
+import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
+import io.weft.protocol.transaction.ProducerMessages.ProducerRequest;
+import io.weft.protocol.transaction.ProducerMessages.ProducerState;
+import io.weft.protocol.transaction.ProducerMessages.Verdict;
+import io.weft.protocol.transaction.TransactionId;
+import io.weft.protocol.transaction.TransactionMessages;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers one connection's requests that begin and end transactions, one at a time, on its loop. Any listener can, since the transactor's
+ * shard decides.
+ *
+ * <p>Kafka's requests name no transaction, so one that was held up could end the next. Here each acts under the number that its connection
+ * was last told, or 0. If that is not the open transaction's, it is refused and the connection is told the number. A client that still
+ * means it sends it again. So the connection that began a transaction is never refused, as kafkajs needs.
+ */
+public final class TransactionSession {
+    private static final Logger LOG = LoggerFactory.getLogger(TransactionSession.class);
+
+    /** Beyond so many producers on a connection, the one that came first is forgotten. */
+    private static final int MAX_PRODUCERS = 16;
+
+    private static final int FIRST_FENCED_VERSION = 2;
+    private static final int FIRST_FENCED_INIT_VERSION = 4;
+
+    private final Loop loop;
+    private final Weft weft;
+    private final TopicTable topics;
+    private final Holder holder;
+    private final Map<Claim, Told> told = new LinkedHashMap<>(0);
+    private long connection;
+
+    /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. It may complete on any thread. */
+    public interface Holder {
+        CompletableFuture<TxnOffsetCommitResponseData> hold(
+                Caller caller, TxnOffsetCommitRequestData request, TransactionId transaction, long ticket);
+    }
+
+    /** What the connection has been told of a producer. */
+    private static final class Told {
+        long number;
+        boolean begun;
+        long numberForOffsets = -1;
+    }
+
+    public TransactionSession(Loop loop, Weft weft, TopicTable topics, Holder holder) {
+        this.loop = loop;
+        this.weft = weft;
+        this.topics = topics;
+        this.holder = holder;
+    }
+
+    /** Null if the request is not one of those. A refusal is thrown as one of Kafka's exceptions, or fails the result. */
+    public @Nullable CompletableFuture<? extends ApiMessage> answer(Caller caller, ApiMessage request) {
+        if (request instanceof InitProducerIdRequestData init && init.transactionalId() != null) {
+            return init(caller, init);
+        } else if (request instanceof AddPartitionsToTxnRequestData add) {
+            return addPartitions(caller, add);
+        } else if (request instanceof AddOffsetsToTxnRequestData add) {
+            return addOffsets(caller, add);
+        } else if (request instanceof TxnOffsetCommitRequestData commit) {
+            return commitOffsets(caller, commit);
+        }
+        return request instanceof EndTxnRequestData end ? end(caller, end) : null;
+    }
+
+    private CompletableFuture<InitProducerIdResponseData> init(Caller caller, InitProducerIdRequestData request) {
+        Principal user = caller.principal();
+        int timeoutMs = request.transactionTimeoutMs();
+        if (timeoutMs < 1 || timeoutMs > TransactionMessages.LONGEST_TIMEOUT.toMillis()) {
+            throw Errors.INVALID_TRANSACTION_TIMEOUT.exception();
+        }
+        Claim claim = Verdicts.claim(user, request.transactionalId(), request.producerId(), request.producerEpoch());
+        long charged = user.mayAll(Principal.Right.ADMIN) ? 0 : user.id();
+        return open(caller, new InitProducer(claim, charged, random(), 0, timeoutMs))
+                .thenApply(state -> {
+                    require(claim, state, fenced(caller, FIRST_FENCED_INIT_VERSION));
+                    return new InitProducerIdResponseData()
+                            .setProducerId(state.producerId())
+                            .setProducerEpoch((short) state.epoch());
+                });
+    }
+
+    /** It replaces only an epoch that was seen while its client still waited, so one that was given up fences no later producer. */
+    private CompletableFuture<ProducerState> open(Caller caller, InitProducer attempt) {
+        return ask(attempt).thenCompose(state -> {
+            if (state.verdict() != Verdict.STALE || !caller.isAwaited().getAsBoolean()) {
+                return completedFuture(state);
+            }
+            long replaces = current(state).epoch();
+            return open(
+                    caller,
+                    new InitProducer(attempt.claim(), attempt.user(), attempt.nonce(), replaces, attempt.timeoutMs()));
+        });
+    }
+
+    /** Nothing is stored, since a transaction's batches say where it writes. */
+    private CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
+            Caller caller, AddPartitionsToTxnRequestData request) {
+        Claim claim = Verdicts.claim(
+                caller.principal(),
+                request.v3AndBelowTransactionalId(),
+                request.v3AndBelowProducerId(),
+                request.v3AndBelowProducerEpoch());
+        AddPartitionsToTxnResponseData response = new AddPartitionsToTxnResponseData();
+        List<AddPartitionsToTxnPartitionResult> allowed = new ArrayList<>();
+        boolean refused = false;
+        for (AddPartitionsToTxnTopic topic : request.v3AndBelowTopics()) {
+            AddPartitionsToTxnTopicResult ofTopic = new AddPartitionsToTxnTopicResult().setName(topic.name());
+            response.resultsByTopicV3AndBelow().add(ofTopic);
+            for (int index : topic.partitions()) {
+                Errors error = topics.check(caller.principal(), Principal.Right.PUBLISH, topic.name(), index);
+                AddPartitionsToTxnPartitionResult result = new AddPartitionsToTxnPartitionResult()
+                        .setPartitionIndex(index)
+                        .setPartitionErrorCode(error.code());
+                ofTopic.resultsByPartition().add(result);
+                refused |= error != Errors.NONE;
+                if (error == Errors.NONE) {
+                    allowed.add(result);
+                }
+            }
+        }
+        if (refused) {
+            allowed.forEach(result -> result.setPartitionErrorCode(Errors.OPERATION_NOT_ATTEMPTED.code()));
+            return completedFuture(response);
+        }
+        return begin(caller, claim).thenApply(begun -> response);
+    }
+
+    private CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(
+            Caller caller, AddOffsetsToTxnRequestData request) {
+        Claim claim = Verdicts.claim(
+                caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
+        KafkaCoordinator.check(caller, request.groupId());
+        return begin(caller, claim).thenApply(begun -> new AddOffsetsToTxnResponseData());
+    }
+
+    /**
+     * Only a stored beginning tells the abort of a transaction that has nothing yet from one that follows an unanswered commit, which must
+     * fail. Java's client never sends the latter, and is spared that wait.
+     */
+    private CompletableFuture<Void> begin(Caller caller, Claim claim) {
+        return ask(new CheckProducer(claim, caller.software() != Software.JAVA)).thenAccept(state -> {
+            if (state.current() != null) {
+                toldOf(claim).number = current(state).number();
+                toldOf(claim).begun = true;
+            }
+            require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+        });
+    }
+
+    /** The transactor and the group store their parts at the same time. A ticket joins the two. */
+    private CompletableFuture<TxnOffsetCommitResponseData> commitOffsets(
+            Caller caller, TxnOffsetCommitRequestData request) {
+        Claim claim = Verdicts.claim(
+                caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
+        KafkaCoordinator.check(caller, request.groupId());
+        Told known = toldOf(claim);
+        connection = connection == 0 ? random() : connection;
+        return ask(new OfferOffsets(claim, connection, known.numberForOffsets)).thenCompose(offered -> {
+            known.numberForOffsets =
+                    offered.verdict() == Verdict.STALE ? current(offered).number() : -1;
+            if (offered.verdict() == Verdict.STALE && caller.software() == Software.PERHAPS_KAFKAJS) {
+                // The only error after which it sends offsets again.
+                throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+            }
+            require(claim, offered, Errors.INVALID_PRODUCER_EPOCH);
+            TransactionId transaction = current(offered);
+            long ticket = random();
+            return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket))
+                    .thenCombineAsync(
+                            holder.hold(caller, request, transaction, ticket),
+                            (enlisted, response) -> {
+                                require(claim, enlisted, Errors.INVALID_PRODUCER_EPOCH);
+                                return response;
+                            },
+                            loop::execute);
+        });
+    }
+
+    private CompletableFuture<EndTxnResponseData> end(Caller caller, EndTxnRequestData request) {
+        Claim claim = Verdicts.claim(
+                caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
+        Told known = toldOf(claim);
+        boolean begun = known.begun || (caller.software() == Software.JAVA && !request.committed());
+        known.begun = false;
+        return ask(new EndProducerTransaction(claim, request.committed(), known.number, begun))
+                .thenApply(state -> {
+                    if (state.verdict() == Verdict.STALE) {
+                        known.number = current(state).number();
+                    }
+                    require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+                    return new EndTxnResponseData();
+                });
+    }
+
+    /** None of these responses has a message, so the log gets the causes that only an operator can remove. */
+    private CompletableFuture<ProducerState> ask(ProducerRequest<ProducerState> request) {
+        return Gateway.ask(weft, request).exceptionally(thrown -> {
+            String message = String.valueOf(Futures.cause(thrown).getMessage());
+            boolean tooNew = message.contains(Request.TOO_NEW.message());
+            if (tooNew || Futures.is(thrown, Failure.Code.FULL)) {
+                LOG.warn("A transactional producer was refused: {}", message);
+            }
+            throw (tooNew ? Errors.UNSUPPORTED_VERSION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception(message);
+        });
+    }
+
+    private Told toldOf(Claim claim) {
+        if (told.size() == MAX_PRODUCERS && !told.containsKey(claim)) {
+            told.remove(told.keySet().iterator().next());
+        }
+        return told.computeIfAbsent(claim, absent -> new Told());
+    }
+
+    private long random() {
+        return loop.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private static void require(Claim claim, ProducerState state, Errors ifFenced) {
+        if (state.verdict() == Verdict.ABORTED) {
+            LOG.info("Refusing the transactional producer {}: {}", claim.name(), Verdicts.message(state));
+        }
+        if (state.verdict() != Verdict.DONE) {
+            throw Verdicts.error(state, ifFenced).exception(Verdicts.message(state));
+        }
+    }
+
+    private static Errors fenced(Caller caller, int firstVersion) {
+        return caller.version() >= firstVersion ? Errors.PRODUCER_FENCED : Errors.INVALID_PRODUCER_EPOCH;
+    }
+
+    private static TransactionId current(ProducerState state) {
+        return Objects.requireNonNull(state.current());
+    }
+}

@@ -1,0 +1,2 @@
+/** Answers the requests of transactional producers other than their batches, and lists them. */
+package io.weft.kafka.transaction;

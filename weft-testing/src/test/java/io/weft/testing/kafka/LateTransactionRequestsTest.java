@@ -1,0 +1,187 @@
+package io.weft.testing.kafka;
+
+import static io.weft.testing.kafka.ProducerDesk.GROUP;
+import static io.weft.testing.kafka.ProducerDesk.IN;
+import static io.weft.testing.kafka.ProducerDesk.OUT;
+import static io.weft.testing.kafka.ProducerDesk.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.kafka.common.Software;
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.transaction.HoldOffsets;
+import io.weft.protocol.transaction.TransactionId;
+import io.weft.testing.kafka.SimTransactions.Answer;
+import io.weft.testing.kafka.SimTransactions.Connection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** No request of one transaction acts on a later one, and no partition changes hands while offsets for it are pending. */
+class LateTransactionRequestsTest {
+    private final ProducerDesk desk = new ProducerDesk().start();
+    private final ProducerEpoch producer = desk.open("t");
+    private final Connection left = desk.connect(1);
+    private final Connection next = desk.connect(2);
+
+    @Test
+    void aLateCommitDoesNotTearTheNextTransaction() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "first"));
+        desk.make(next, producer.end(true), producer.add(OUT), send(producer, 1, "half"));
+
+        assertThat(desk.errorOf(left, producer.end(true))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        desk.make(next, producer.end(false));
+        assertThat(desk.texts()).containsExactly("first");
+    }
+
+    @Test
+    void aLateAbortSparesTheNextTransaction() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "aborted"));
+        desk.make(next, producer.end(false), producer.add(OUT));
+        assertThat(desk.repeat(next, send(producer, 1, "one"))).isEqualTo(Errors.NONE);
+
+        assertThat(desk.errorOf(left, producer.end(false))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        desk.make(next, send(producer, 2, "two"), producer.end(true));
+        assertThat(desk.texts()).containsExactly("one", "two");
+    }
+
+    @Test
+    void anEndThatIsMeantIsTakenOnAnotherConnectionAtTheSecondTry() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
+        desk.make(left, producer.add(OUT), send(producer, 1, "two"));
+
+        assertThat(desk.errorOf(next, producer.end(true))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        desk.make(next, producer.end(true));
+
+        assertThat(desk.texts()).containsExactly("one", "two");
+    }
+
+    @Test
+    void aBatchThatWasGivenUpStaysOutOfTheNextTransaction() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "aborted"));
+        desk.make(next, producer.end(false), producer.add(new TopicPartition(OUT.topic(), 1)));
+
+        assertThat(desk.errorOf(left, send(producer, 1, "late"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(desk.errorOf(desk.connect(3), send(producer, 1, "late"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+        desk.make(next, producer.end(true));
+        assertThat(desk.texts()).isEmpty();
+    }
+
+    @Test
+    void aRepeatIsAcknowledgedOnlyInItsOwnTransaction() {
+        desk.make(left, send(producer, 0, "a"), send(producer, 1, "b", "c"));
+
+        assertThat(desk.call(next, send(producer, 1, "b", "c")).offset()).isEqualTo(1);
+        desk.make(next, producer.end(true));
+        assertThat(desk.errorOf(next, send(producer, 1, "b", "c"))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(desk.texts()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void kafkaJsIsNotToldThatOtherRecordsUnderAUsedSequenceAreStaged() {
+        Connection js = desk.listener(1).new Connection(Software.PERHAPS_KAFKAJS, Principal.TRUSTED);
+        desk.make(js, producer.add(OUT), send(producer, 0, "given up"), send(producer, 0, "given up"));
+
+        assertThat(desk.errorOf(js, send(producer, 0, "other"))).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+
+        desk.make(js, producer.end(false), producer.add(OUT));
+        assertThat(desk.repeat(js, send(producer, 0, "other"))).isEqualTo(Errors.NONE);
+        desk.make(js, producer.end(true));
+        assertThat(desk.texts()).containsExactly("other");
+    }
+
+    @Test
+    void lateOffsetsDoNotJoinTheNextTransaction() {
+        Connection first = desk.toGroup();
+        desk.make(first, producer.offset(GROUP, IN, 5));
+        desk.make(left, producer.end(true), producer.add(GROUP), producer.end(false));
+        desk.make(left, producer.add(OUT));
+
+        assertThat(desk.errorOf(first, producer.offset(GROUP, IN, 9))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        desk.make(left, producer.end(true));
+        assertThat(desk.committed()).isEqualTo(5L);
+    }
+
+    @Test
+    void offsetsThatTheTransactionNeverEnlistedAreDropped() {
+        desk.make(desk.toGroup(), producer.offset(GROUP, IN, 5));
+        TransactionId id =
+                desk.await(desk.weft.admin().transactions().list()).get(0).id();
+        desk.make(left, producer.end(true));
+        long fence = desk.await(desk.weft.groups().fenceAsync(GROUP));
+
+        HoldOffsets.Held late = new HoldOffsets.Held(id, 0, 1, List.of(new GroupMessages.Offset("in/0", 9, "")));
+        desk.await(desk.weft.groups().holdOffsetsAsync(new HoldOffsets(GROUP, fence + 1, List.of(late))));
+        desk.run(2_000);
+
+        assertThat(desk.committed()).isEqualTo(5L);
+    }
+
+    @Test
+    void theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit() {
+        JoinGroupResponseData frozen = join();
+        desk.await(sync(frozen));
+        desk.make(left, producer.add(OUT), send(producer, 0, "count 11"));
+        desk.make(desk.toGroup(), offsetOf(frozen, 11));
+
+        JoinGroupResponseData successor = join();
+        assertThat(successor.members()).hasSize(1);
+        assertThat(desk.await(sync(successor)).error()).isEqualTo(Errors.NONE);
+
+        assertThat(desk.errorOf(left, producer.end(true))).isEqualTo(Errors.PRODUCER_FENCED);
+        assertThat(desk.committed()).isEqualTo(-1L);
+        assertThat(desk.texts()).isEmpty();
+    }
+
+    @Test
+    void aCommitThatComesInTimeIsSeenByTheSuccessor() {
+        JoinGroupResponseData slow = join();
+        desk.await(sync(slow));
+        desk.make(left, producer.add(OUT), send(producer, 0, "count 11"));
+        desk.make(desk.toGroup(), offsetOf(slow, 11));
+
+        CompletableFuture<Answer> assigned = sync(join());
+        desk.run(500);
+        assertThat(assigned).isNotDone();
+        desk.make(left, producer.end(true));
+
+        assertThat(desk.await(assigned).error()).isEqualTo(Errors.NONE);
+        assertThat(desk.committed()).isEqualTo(11L);
+        assertThat(desk.repeat(desk.toGroup(), offsetOf(slow, 12))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    private TxnOffsetCommitRequestData offsetOf(JoinGroupResponseData member, long offset) {
+        return producer.offset(GROUP, IN, offset)
+                .setMemberId(member.memberId())
+                .setGenerationIdOrMemberEpoch(member.generationId());
+    }
+
+    /** It returns once the earlier member's session has ended. */
+    private JoinGroupResponseData join() {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId(GROUP)
+                .setSessionTimeoutMs(6_000)
+                .setProtocolType("test");
+        request.protocols().add(new JoinGroupRequestProtocol().setName("only"));
+        return (JoinGroupResponseData) desk.call(desk.toGroup(), request).response();
+    }
+
+    private CompletableFuture<Answer> sync(JoinGroupResponseData member) {
+        return desk.toGroup()
+                .call(new SyncGroupRequestData()
+                        .setGroupId(GROUP)
+                        .setMemberId(member.memberId())
+                        .setGenerationId(member.generationId()));
+    }
+}
