@@ -314,7 +314,11 @@ final class Group {
             member.ticksSinceProgress = 0;
         }
         Progress.copy(commit.progress(), positions);
+        int skips = uncommitted.skipped().length;
         uncommitted.onCommitted(positions);
+        if (uncommitted.skipped().length < skips) {
+            roster.announce();
+        }
     }
 
     void count(CountHandout count) {

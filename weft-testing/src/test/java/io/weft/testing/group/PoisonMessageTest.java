@@ -119,6 +119,23 @@ class PoisonMessageTest {
     }
 
     @Test
+    void aRunningMemberForgetsASkipWhenItsGroupDoes() {
+        scene.publish(40);
+        App app = member(builder -> builder).polling(false);
+        scene.cluster.await(groups.skipAsync("g", POISON));
+        scene.run(400);
+        scene.awaitEnd(app.polling(true));
+        scene.cluster.await(app.reader.commitAsync());
+        scene.run(400);
+        assertThat(app.positions()).isEqualTo(allBut(POISON));
+
+        app.messages.clear();
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+        assertThat(app.positions()).containsExactlyElementsOf(scene.log.keySet());
+    }
+
+    @Test
     void aSkipOutlivesARestartOfTheClusterButNotAReset() {
         scene.publish(40);
         scene.cluster.await(groups.resetAsync("g", 0));
