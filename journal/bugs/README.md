@@ -8,6 +8,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
+| [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll has no room are counted as handed out, and good ones can reach 3 |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -58,6 +59,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |
 | [high-peak-never-forgotten](high-peak-never-forgotten.md) | After a noisy spell, late readers could delay publishers for as long as they ran |
 | [starved-cluster-replaces-its-leader](starved-cluster-replaces-its-leader.md) | Starved nodes stalled for longer with the default timeouts than with long ones |
+| [member-keeps-forgotten-skip](member-keeps-forgotten-skip.md) | A running member went on skipping a message after its group had committed past it |
 | [new-member-waits-for-recent-entries](new-member-waits-for-recent-entries.md) | In the simulator, a member that had just got slots waited 300 ms for the newest entries |
 | [lent-loop-starves-and-deadlocks](lent-loop-starves-and-deadlocks.md) | A reader whose polls never waited got nothing, and a task in a poll could wait for itself |
 | [archived-oldest-shown-as-exact](archived-oldest-shown-as-exact.md) | A group was shown to wait at exactly a message of another topic |

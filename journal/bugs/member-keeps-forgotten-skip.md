@@ -1,0 +1,11 @@
+# A running member went on skipping a message after its group had committed past it
+
+**Found by** [an independent test of readers and groups](../check-of-readers-0.6.md).
+
+**How it showed.** An operator skipped two of five messages. The member read the others, committed, and sought back. Its replay had three messages, while a new member's had all five.
+
+**Cause.** Members hear of skips only with an assignment. The commit that ended a skip brought none.
+
+**Fix.** That commit raises the generation, as the skip did. So members hear of both with their next heartbeat, and a replay that begins sooner can still leave the message out.
+
+**Test.** `PoisonMessageTest.aRunningMemberForgetsASkipWhenItsGroupDoes`.
