@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many silent ticks a follower allows its leader: half of the election timeout while leaders are punctual, and up to
  * all of it for a while after one was late. A leader that speaks again just after it was replaced counts as late too.
+ * A new leader gets all of it, since its first turns load code that its node has never run, as those of the next would.
  *
  * <p>When leaders follow each other and none has been punctual for long, replacing them is not helping: it is the work of leading that makes a voter
  * late, and each change adds to that work. So from the third on, each doubles that time. This ends when a leader has been punctual for long.
@@ -30,6 +31,7 @@ final class ElectionTimeout {
     private long ticks;
     private int allowedTicks = LEAST_TICKS;
     private long forgetAtTick;
+    private long electedAtTick;
     private @Nullable Identity elected;
     private boolean wasLate;
     private int quickLeaders;
@@ -53,7 +55,8 @@ final class ElectionTimeout {
     }
 
     int allowedTicks() {
-        return Math.max(allowedTicks, starvedTicks());
+        boolean isNew = ticks - electedAtTick < TIMEOUT_TICKS;
+        return Math.max(isNew ? TIMEOUT_TICKS : allowedTicks, starvedTicks());
     }
 
     /** How much longer than usual any peer may take, for want of processors. It is 0 where all run when they should. */
@@ -108,6 +111,7 @@ final class ElectionTimeout {
             quickLeaders = wasLate ? Math.min(quickLeaders, MOST_DOUBLINGS) + 1 : Math.max(0, quickLeaders - 1);
         }
         elected = leader;
+        electedAtTick = ticks;
         wasLate = false;
         punctualSinceTick = ticks;
         retryAtTick = ticks + RETRY_TICKS;

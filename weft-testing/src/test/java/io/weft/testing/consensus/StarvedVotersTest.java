@@ -1,4 +1,6 @@
 package io.weft.testing.consensus;
+import java.util.function.Supplier;
+import java.util.Optional;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -98,6 +100,27 @@ class StarvedVotersTest {
     @ExpectedToFail("cluster/leaders-churn-when-starved")
     void soDoNodesThatAllStallForSecondsAtATime() {
         acknowledgeEverything(ofMillis(200), ofSeconds(2));
+    }
+
+    /** Its first turn loads hundreds of classes. */
+    @Test
+    void aNewLeaderThatIsSlowToBeginKeepsTheLead() {
+        SimCluster cluster = new SimCluster(1, 2).start();
+        cluster.world().run(ofSeconds(10));
+        int first = cluster.status().rootLeader();
+        cluster.machine(first).pause();
+        Supplier<Optional<Integer>> next = () -> voters(cluster).stream()
+                .filter(id -> id != first && leads(cluster, id))
+                .findAny();
+        cluster.world().runUntil("another leads", ofSeconds(1), () -> next.get().isPresent());
+        int second = next.get().orElseThrow();
+
+        cluster.machine(second).pause();
+        cluster.world().run(ofMillis(210));
+        cluster.machine(second).resume();
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(next.get()).contains(second);
     }
 
     @Test
