@@ -112,13 +112,19 @@ public final class Pinger {
         return target != null && target.hasAnswered && target.missed == 0;
     }
 
-    /**
-     * Whether another member has left two pings and so many more unanswered. It takes more on a busy machine, and twice as
-     * many before the first answer.
-     */
-    public boolean isSuspect(long incarnation, int morePings) {
+    public boolean hasEverAnswered(long incarnation) {
         Target target = targets.get(incarnation);
-        return target != null && target.member.id() != node && target.missed >= 2 + morePings + target.allowedTicks(2);
+        return target != null && target.hasAnswered;
+    }
+
+    /**
+     * Whether another member has left two pings and so many more unanswered. It takes more on a busy machine.
+     */
+    public boolean isSuspect(long incarnation, int morePings, int moreBeforeFirstAnswer) {
+        Target target = targets.get(incarnation);
+        return target != null
+                && target.member.id() != node
+                && target.missed >= 2 + morePings + target.allowedTicks(moreBeforeFirstAnswer);
     }
 
     /** Whether a member is watched, and has taken a connection or had one within the last timeout. It need not answer on it. */

@@ -41,6 +41,12 @@ final class ShardFailover {
     /** The shards that were moved of late, as they were before. */
     private final List<ShardInfo> moved = new ArrayList<>();
 
+    /**
+     * The owners in the last leader's rack that have not answered this one. They may have been lost with it, so they get no time to connect. Nor
+     * need their standbys be known as warm, which they are not while they look for another source of epochs.
+     */
+    private final Set<Long> besideLastLeader = new HashSet<>();
+
     ShardFailover(Leadership leadership, RootState state, Consensus consensus, Pinger pinger) {
         this.consensus = consensus;
         this.leadership = leadership;
@@ -53,6 +59,13 @@ final class ShardFailover {
     /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
     void relieveLastLeader() {
         ClusterView view = state.view();
+        Member last = view.members().get(view.leader());
+        if (last != null && last.id() != consensus.leader() && !last.rack().isEmpty()) {
+            view.shards().stream()
+                    .map(shard -> view.members().get(shard.node()))
+                    .filter(member -> member != null && member.rack().equals(last.rack()))
+                    .forEach(member -> besideLastLeader.add(member.incarnation()));
+        }
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
             if (shard.node() == view.leader() && shard.node() != consensus.leader() && standby != null) {
@@ -71,7 +84,8 @@ final class ShardFailover {
 
     /** Pings have just been sent, and get so long to be answered. */
     void onPinged(long waitNs) {
-        if (state.view().shards().stream().anyMatch(shard -> pinger.isSuspect(shard.incarnation(), 0))) {
+        besideLastLeader.removeIf(pinger::hasEverAnswered);
+        if (state.view().shards().stream().anyMatch(shard -> isSuspect(shard, 0))) {
             leadership.loop().schedule(waitNs, this::relieveSuspects);
         }
     }
@@ -89,17 +103,21 @@ final class ShardFailover {
                 (int) inVain.stream().map(ShardInfo::node).distinct().count();
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
-            if (pinger.isSuspect(shard.incarnation(), wrongSuspects)
+            if (isSuspect(shard, wrongSuspects)
                     && inVain.stream()
                                     .filter(earlier -> earlier.id() == shard.id())
                                     .count()
                             < MOST_MOVES_IN_VAIN
                     && standby != null
-                    && standbys.isWarm(shard)
+                    && (standbys.isWarm(shard) || besideLastLeader.contains(shard.incarnation()))
                     && pinger.hasAnswered(standby.incarnation())) {
                 move(shard, standby, "is silent");
             }
         }
+    }
+
+    private boolean isSuspect(ShardInfo shard, int morePings) {
+        return pinger.isSuspect(shard.incarnation(), morePings, besideLastLeader.contains(shard.incarnation()) ? 0 : 2);
     }
 
     /** Those of a slow leader move with the lead, and those whose standby is cold are left to the planner. */

@@ -22,6 +22,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,6 +77,7 @@ final class Peers {
     private Map<Integer, Member> ruledMembers = Map.of();
     private Map<Integer, ?> facts = Map.of();
     private Set<Integer> fullest = Set.of();
+    private List<String> brokerRacks = List.of();
     private int copies;
     private boolean insists;
     private boolean pressed;
@@ -142,6 +144,11 @@ final class Peers {
             brokers = members.values().stream()
                     .filter(member -> member.takes(Role.BROKER))
                     .count();
+            brokerRacks = members.values().stream()
+                    .filter(member -> member.takes(Role.BROKER))
+                    .map(Member::rack)
+                    .distinct()
+                    .toList();
             peers.values().stream().filter(peer -> !isUp(peer.replica)).forEach(Peer::disconnect);
             peers.keySet().removeIf(replica -> !isUp(replica));
             for (Member was : before.values()) {
@@ -282,6 +289,23 @@ final class Peers {
         }
         List<Replica> roomy = place(usable.and(replica -> !fullest.contains(replica.node())));
         return roomy != null && racks(roomy) >= racks(nearest) ? roomy : nearest;
+    }
+
+    /**
+     * For each other rack that all the given sets use, the best replicas outside it. A rack may take the root's leader with it, and then no segment can be
+     * registered. Among many racks, the loss of one stops few writers.
+     */
+    List<List<Replica>> outsideEachRack(List<List<Replica>> held) {
+        List<List<Replica>> sets = new ArrayList<>();
+        for (String rack : batches && brokerRacks.size() <= 2 * copies ? brokerRacks : List.<String>of()) {
+            Predicate<Replica> isInside = replica -> members(List.of(replica)).stream()
+                    .anyMatch(member -> member.rack().equals(rack));
+            if (!rack.equals(cluster.self().rack())
+                    && held.stream().allMatch(replicas -> replicas.stream().anyMatch(isInside))) {
+                Stream.ofNullable(place(isInside.negate().and(this::isUsable))).forEach(sets::add);
+            }
+        }
+        return sets;
     }
 
     /** The best set and some others, in as many racks. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One writer's registered, empty segments: some on its best replicas to go on with, and for each replica in use one
- * that avoids it. So there are at most f+4, and neither filling a segment nor losing a replica waits for the root.
+ * that avoids it. Where racks are few, one avoids each of those too. So neither filling a segment nor losing a replica or a rack waits for the root.
  */
 public final class Spares {
     private final Cluster cluster;
@@ -150,6 +150,7 @@ public final class Spares {
                 }
             }
         }
+        wanted.addAll(peers.outsideEachRack(wanted));
         detours.forEach(wanted::remove);
         return wanted;
     }

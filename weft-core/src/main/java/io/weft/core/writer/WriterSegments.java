@@ -104,6 +104,7 @@ final class WriterSegments {
         if (current == null || !takes(current, chunk)) {
             current = open(spares.take(spares::isBest));
             current = current != null ? current : detourFor(chunk, false);
+            current = current != null ? current : open(spares.take(spare -> peers.keepsRacks(spare.replicas())));
             current = current != null ? current : open(spares.take(spare -> true));
             sparesChanged |= current != null;
             if (current != null) {

@@ -99,6 +99,21 @@ class FleetTest {
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
     }
 
+    @Test
+    void aLostZoneWithTheLeaderStallsNoPublisherFor600Ms() {
+        Fleet fleet = new Fleet(SEED, 12, 3);
+        int zone = fleet.cluster.status().rootLeader() % 3;
+        start(fleet, 0.4, 2, 3);
+        fleet.run(ofSeconds(1));
+
+        fleet.cluster.ids().stream()
+                .filter(node -> node % 3 == zone)
+                .forEach(node -> fleet.cluster.machine(node).cutPower());
+
+        assertThat(fleet.run(ofSeconds(2)).ackMaxMs()).isLessThan(600);
+        Sender.assertAllOrdered(fleet.cluster, fleet.senders);
+    }
+
     /** A segment was open at some time if it has grown since. */
     @Test
     void openSegmentsOnManyCopySetsTakeAFifthOfTheRetentionAtMost() {
