@@ -10,3 +10,37 @@ Written before the run. On one machine all nodes share one memory bus and have n
 2. At a sixth of Kestrel's size, with each byte read four times by groups that share keys: what fills first, with relays and without? Where does a request's time go?
 
 That takes eight brokers, five voters, 12 relays and 24 clients.
+
+Machines have four cores, and their traffic goes through tunnels on those cores. An idle round trip took 2 to 4 ms. **Three of the eight brokers lost 35 to 60% of their processors to other tenants.** Each row is one run, with JDK 25.
+
+| Six groups of everything | Of the brokers' links | 0.5: ack p99, delivery p99 | MB/s out, median and most | 4715e3bc | MB/s out |
+| --- | --- | --- | --- | --- | --- |
+| 80,000/s | 28% | 60, 98 | 1, 496 | 55, 62 | 68, 220 |
+| 130,000 | 46% | 68, 145 | 12, 482 | 59, 84 | 97, 293 |
+| 170,000 | 62% | 109, 752 | 133, 316 | 58, 76 | 134, 444 |
+| 200,000, on a later try with thinner links | 82% | | | 88, 571 | 189, 443 |
+| 240,000 | 99% | | | 78, 206 | |
+
+So it holds up to 62%. The busiest broker had the best link, and sent 1.7 times its share of the links.
+
+The sixth of Kestrel did badly. The links allowed 608,000/s, and with relays it carried 287,000.
+
+```sh
+bench/machines --roots 1-5 --sequencers 1-5 --brokers 6-13 --relays 14-25 --clients 26-49 --groups 48 --fan-out 4 --members 2 \
+  --publishers 6667 --own-connections --retention 3GiB --rates 250000:25,450000
+```
+
+| Seen at 250,000/s | Cause | Change |
+| --- | --- | --- |
+| Relays took in 2.1 bytes for each one published, which filled the brokers' links | Readers that found no room moved one by one, so several heads gathered the same keys | Readers with equal filters move together |
+| The same, still 1.5 in the simulator after that change | A head joined stripes if that took in up to half as much again. One that had all of a topic and a quarter of another took both whole | A join must take in no more than its parts, unless there are over 16 |
+| Two relays were idle, and one sent 206 MB/s | A server was full only at a fixed 256 MB/s, or a third over the mean | A tenth over its share, from 64 MB/s on |
+| The weakest relay's readers stayed 5 s behind | Nothing told the advice. Readers that left by themselves went to the next in rank, whatever its load | Readers report their delay, and a late server counts as smaller |
+| The first second carried 22,000, and the backlog took 10 s | Cold code on starved processors | Later runs warm up at a lower rate |
+
+## Second question
+
+Written before the run. The simulator has no cost for packets, and no machines whose strength changes.
+
+1. With those changes, does the sixth of Kestrel reach 80% of its links, and bear the failures?
+2. On nine brokers in three zones with TLS: what do a lost zone and a rolling upgrade from 0.5 cost, how many bytes cross zones, and what is carried of 1.5 times the links?

@@ -90,6 +90,11 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         }
     }
 
+    /** Whether it has found the advised server silent or slow. */
+    boolean shunsAdvised() {
+        return plan.ring().contains(advised) && !advised.equals(usableServer());
+    }
+
     /** Does not wait for a calm moment to follow the latest advice. */
     void moveNow() {
         if (pull != null) {

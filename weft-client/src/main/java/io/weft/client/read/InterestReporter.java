@@ -58,7 +58,7 @@ final class InterestReporter {
         return session != null && bytes > SURGE_BYTES + 8 * reportedBytesPerS;
     }
 
-    void report(List<String> ring, int key, String rack) {
+    void report(List<String> ring, int key, String rack, long delayNs) {
         if (ring.isEmpty()) {
             return;
         }
@@ -75,7 +75,7 @@ final class InterestReporter {
                 ? advisedServer()
                 : Ranking.of(key, ring).get(0);
         Interest interest = new Interest(
-                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds), rack);
+                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds), rack, delayNs);
         reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;

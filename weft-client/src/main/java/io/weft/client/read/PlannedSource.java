@@ -50,6 +50,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** How many positions it was behind then. */
     private long lag;
 
+    /** When it learned that, unless it was catching up. */
+    private long askedNs = NOWHERE;
+
+    /** How long it then waited to get there. */
+    private long delayNs;
+
     private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
     private boolean closed;
@@ -116,6 +122,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     @Override
     public void onChunk(ReadChunk chunk) {
         if (nextPosition < tailPosition && chunk.endPosition() >= tailPosition) {
+            delayNs = waitedNs();
             home.loop().execute(this::choose);
         }
         long block = loneBlock();
@@ -162,7 +169,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         home.workers().forEach(worker -> worker.setZone(latest.zone()));
         boolean counts = wish.relays != RelayUse.NEVER && (maySubscribe || !wish.filter.isAll() || latest.relayed());
         if (!closed && (counts || !latest.mayFetch())) {
-            interest.report(latest.ring(), key, home.rack());
+            interest.report(latest.ring(), key, home.rack(), latestDelayNs());
         }
         if (path == null && (bestPath(latest) == Path.SUBSCRIBED || (counts && maySubscribe && sharesKeys()))) {
             // Advice is worth a short wait, since a move would waste the frames that are on their way.
@@ -179,6 +186,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
             home.askIndex(new AskBounds(), bounds -> onEnd(earlierEnd, bounds.end()), failure -> {});
         }
         tailPosition = NOWHERE;
+        askedNs = NOWHERE;
         choose();
     }
 
@@ -186,14 +194,33 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         long earlierLag = lag;
         tailPosition = end;
         lag = Math.min(end, to) - nextPosition;
+        boolean catchingUp = earlierEnd == NOWHERE || (nextPosition < earlierEnd && lag < earlierLag);
+        askedNs = catchingUp ? NOWHERE : home.loop().nowNs();
+        delayNs = waitedNs();
         boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
         if (losing
                 && !closed
-                && heldBytes.get() < wish.bufferBytes / 8
+                && wantsMore()
                 && source instanceof FeedSubscriber subscriber) {
             subscriber.onLosingGround();
         }
         choose();
+    }
+
+    private long latestDelayNs() {
+        if (source instanceof FeedSubscriber subscriber && subscriber.shunsAdvised()) {
+            return Long.MAX_VALUE;
+        }
+        return nextPosition < tailPosition ? waitedNs() : delayNs;
+    }
+
+    /** Zero unless the wait is its head's doing. */
+    private long waitedNs() {
+        return askedNs != NOWHERE && path == Path.SUBSCRIBED && wantsMore() ? 1 + home.loop().nowNs() - askedNs : 0;
+    }
+
+    private boolean wantsMore() {
+        return heldBytes.get() < wish.bufferBytes / 8;
     }
 
     private Path bestPath(ReadPlan latest) {

@@ -35,6 +35,9 @@ final class Head {
     /** A reader that has left may soon be back, so a stripe is narrowed only this often. */
     private static final int NARROWING_BEATS = 30;
 
+    /** Beyond so many, frames cost more than the bytes that a wider stripe takes in for nobody. */
+    private static final int FEW_GATHERINGS = 16;
+
     /** Each gathering is compared with so many ahead of it. */
     private static final int NEIGHBOURS = 8;
 
@@ -265,11 +268,16 @@ final class Head {
 
     private void narrow(Stripe stripe) {
         if (beats - stripe.talliedBeat >= NARROWING_BEATS) {
+            long wantedSize = stripe.wantedSize();
             Filter wanted = stripe.takeWanted(beats);
-            if (!wanted.slots().isEmpty() && !wanted.equals(stripe.filter)) {
-                List.copyOf(stripe.gatherings.values()).stream()
-                        .filter(Gathering::isRunning)
-                        .forEach(gathering -> goOn(gathering, stripeOf(wanted)));
+            List<Gathering> running = stripe.gatherings.values().stream()
+                    .filter(Gathering::isRunning)
+                    .toList();
+            if (wanted.size() > wantedSize && gatherings().size() < FEW_GATHERINGS / 2) {
+                // No one filter fits. Each part begins a stripe of its own, and those that fit are joined again.
+                running.forEach(gathering -> gathering.endAt(gathering.fetchedPosition(), null));
+            } else if (!wanted.slots().isEmpty() && !wanted.equals(stripe.filter)) {
+                running.forEach(gathering -> goOn(gathering, stripeOf(wanted)));
             }
         }
     }
@@ -282,7 +290,7 @@ final class Head {
                 .sorted(Comparator.comparingLong(Gathering::fetchedPosition).reversed())
                 .forEach(behind -> {
                     List<Join> near = joins.subList(Math.max(0, joins.size() - NEIGHBOURS), joins.size());
-                    if (near.stream().noneMatch(join -> join.take(behind))) {
+                    if (near.stream().noneMatch(join -> join.take(behind, joins.size() >= FEW_GATHERINGS))) {
                         joins.add(new Join(behind));
                     }
                 });
@@ -318,9 +326,10 @@ final class Head {
             this.wantedSize = filter.size();
         }
 
-        boolean take(Gathering other) {
+        boolean take(Gathering other, boolean mayWaste) {
             Filter its = other.stripe.filter;
-            if (!ahead.isWithinReach(other.fetchedPosition()) || !filter.widensWellTo(its, wantedSize)) {
+            boolean fits = mayWaste ? filter.widensWellTo(its, wantedSize) : filter.or(its).size() <= wantedSize + its.size();
+            if (!ahead.isWithinReach(other.fetchedPosition()) || !fits) {
                 return false;
             }
             filter = filter.or(its);

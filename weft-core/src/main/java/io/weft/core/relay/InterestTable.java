@@ -1,5 +1,7 @@
 package io.weft.core.relay;
 
+import io.weft.core.relay.HeadPlaces.Place;
+import io.weft.core.relay.HeadPlaces.Wish;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
@@ -21,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the readers of a ring want, as they report it to one loop of one server. From that it cuts the log into stripes, and names each
@@ -28,7 +32,7 @@ import java.util.function.Function;
  *
  * <p>Through a head a message crosses one more link. That pays only if several readers want it. A topic's readers meet at the first
  * server in rank. If they are too much for one, the topic is cut into ranges of slots, which go to the next servers in rank.
- * Those that still find no room go further down, so a stripe has several heads. Readers of the whole log are spread evenly over relays.
+ * {@link HeadPlaces} sends those that find no room further down. Readers of the whole log are spread evenly over relays.
  */
 final class InterestTable {
     /** Messages count as shared once this many slots of their topic are wanted, by all readers together. */
@@ -43,14 +47,14 @@ final class InterestTable {
     /** By default, brokers push to so many readers of the whole log. That spreads over all links what one head would send alone. */
     private static final int PUSHED_READERS = 8;
 
-    /** What a server sends to its subscribers with time to spare. */
-    private static final long SERVER_BYTES_PER_S = 256 << 20;
-
     /** A reader that takes so much gets large frames from the brokers too, and a few of them fill a head's link. */
-    private static final long HEAVY_BYTES_PER_S = SERVER_BYTES_PER_S / 4;
+    private static final long HEAVY_BYTES_PER_S = HeadPlaces.SERVER_BYTES_PER_S / 4;
 
     /** What a reader counts for besides its bytes, since each gets its own frames. */
     private static final long READER_BYTES_PER_S = 8 << 20;
+
+    /** A quieter stripe advances by heartbeats, so its delays say nothing of its head. */
+    private static final long TIMED_BATCHES_PER_S = 20;
 
     private static final long MOST_REPORTED = 1L << 40;
 
@@ -64,18 +68,20 @@ final class InterestTable {
     private final Function<String, ReadPlan> plans;
     private final Map<Session, Map<Integer, Entry>> readers = new HashMap<>();
     private final Map<String, Long> slotsByTopic = new HashMap<>();
-    private final Map<String, Long> bytesByFirstTopic = new HashMap<>();
-    private final Map<String, Long> batchesByFirstTopic = new HashMap<>();
-    private final Map<String, Long> readersByFirstTopic = new HashMap<>();
-    private final Map<String, Long> bytesByServer = new HashMap<>();
+    private final Map<String, Long> bytesByKind = new HashMap<>();
+    private final Map<String, Long> batchesByKind = new HashMap<>();
+    private final Map<String, Long> readersByKind = new HashMap<>();
+    private final Map<String, Integer> stripesByKind = new HashMap<>();
+    private final HeadPlaces places;
 
     private final Map<String, Long> wholeReadersByServer = new HashMap<>();
 
-    /** {@code load} is the bytes a second that it counts for at its server. */
-    private record Entry(Interest interest, boolean subscribed, String server, long load) {}
+    /** A reader of the whole log at relays needs no {@code place}. */
+    private record Entry(Interest interest, boolean subscribed, String server, @Nullable Place place) {}
 
     /** {@code plans} gives the plan for a rack. */
-    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
+    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans, LongSupplier clockNs) {
+        this.places = new HeadPlaces(clockNs);
         this.plans = plans;
         this.memory = memory;
     }
@@ -95,6 +101,10 @@ final class InterestTable {
                         && Math.max(interest.bytesPerS(), interest.batchesPerS()) < MOST_REPORTED,
                 "rates out of range");
         Principal reader = reply.session().connection().principal();
+        Entry last = entries(reply.session()).get(interest.reader());
+        if (last != null && last.place != null && interest.delayNs() > 0 && interest.batchesPerS() >= TIMED_BATCHES_PER_S) {
+            places.onDelay(last.place, interest.delayNs());
+        }
         boolean wasSubscribed = drop(reply.session(), interest.reader());
         Failure denial = interest.filter().denialFor(reader);
         if (denial != null) {
@@ -120,7 +130,7 @@ final class InterestTable {
                 .min(Comparator.comparingLong((String each) -> get(wholeReadersByServer, each))
                         .thenComparing(each -> !each.equals(interest.server())))
                 .orElse("");
-        return new Entry(interest, false, server, 0);
+        return new Entry(interest, false, server, null);
     }
 
     /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
@@ -128,26 +138,24 @@ final class InterestTable {
         // A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
         long load = READER_BYTES_PER_S
                 + (limited ? Math.min(interest.bytesPerS(), HEAVY_BYTES_PER_S) : interest.bytesPerS());
-        double meanLoad = plan.ring().stream()
-                .mapToLong(each -> get(bytesByServer, each))
-                .average()
-                .orElse(0);
-        double limit = Math.max(SERVER_BYTES_PER_S, 1.35 * meanLoad + load);
-        String server = heads(interest.filter(), plan.ring()).stream()
-                .filter(each -> get(bytesByServer, each) + load <= (each.equals(interest.server()) ? 1.1 : 1) * limit)
-                .findFirst()
-                .orElse("");
         boolean subscribed = limited || (interest.maySubscribe() && pays(interest, plan, leeway));
-        return new Entry(interest, subscribed, server, subscribed ? load : 0);
+        if (plan.ring().isEmpty()) {
+            return new Entry(interest, subscribed, "", null);
+        }
+        Filter filter = interest.filter();
+        Wish wish = new Wish(plan.ring(), plan.relayed(), kindOf(filter), filter.slots());
+        Place place = places.take(wish, heads(filter, plan.ring()), interest.server(), subscribed ? load : 0);
+        return new Entry(interest, subscribed, place.server(), place);
     }
 
     /** The servers for the stripe that has most of a filter's slots, the best first. */
     private List<String> heads(Filter filter, List<String> ring) {
-        String topic = firstTopic(filter);
-        long load = get(bytesByFirstTopic, topic) + READER_BYTES_PER_S * get(readersByFirstTopic, topic);
-        long stripes = Math.min(ring.size(), 1 + load / SERVER_BYTES_PER_S);
+        String kind = kindOf(filter);
+        long load = get(bytesByKind, kind) + READER_BYTES_PER_S * get(readersByKind, kind);
+        int stripes = places.parts(load, ring, stripesByKind.getOrDefault(kind, 1));
+        stripesByKind.put(kind, stripes);
         double middle = filter.slots().stream().average().orElse(0);
-        List<String> ranked = new ArrayList<>(Ranking.of(filter.topics().isEmpty() ? 0 : filter.rankingKey(), ring));
+        List<String> ranked = new ArrayList<>(Ranking.of(filter.isAll() ? 0 : kind.hashCode(), ring));
         Collections.rotate(ranked, -(int) (middle * stripes / Slots.COUNT));
         return ranked;
     }
@@ -155,11 +163,11 @@ final class InterestTable {
     private boolean pays(Interest interest, ReadPlan plan, double leeway) {
         Filter filter = interest.filter();
         long wanted = wantedSlots(filter) + (plan.relayed() || filter.isAll() ? get(slotsByTopic, WHOLE_LOG) : 0);
-        long batches = get(batchesByFirstTopic, firstTopic(filter));
+        long batches = get(batchesByKind, kindOf(filter));
         // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
         // up.
         boolean small =
-                batches == 0 || get(bytesByFirstTopic, firstTopic(filter)) < leeway * SMALL_BATCH_BYTES * batches;
+                batches == 0 || get(bytesByKind, kindOf(filter)) < leeway * SMALL_BATCH_BYTES * batches;
         if (plan.relayed() || (small && !filter.isAll())) {
             return wanted >= SHARED_SLOTS;
         }
@@ -180,8 +188,12 @@ final class InterestTable {
                         .orElse(0);
     }
 
-    private static String firstTopic(Filter filter) {
-        return filter.isAll() ? WHOLE_LOG : filter.firstTopic();
+    /** Readers of one kind meet. Groups that name several topics seldom have the same first one, so their members meet by slots alone. */
+    private static String kindOf(Filter filter) {
+        if (filter.slots().equals(Slots.ALL)) {
+            return filter.topics().isEmpty() ? WHOLE_LOG : filter.firstTopic();
+        }
+        return filter.topics().size() == 1 ? filter.firstTopic() : ALL;
     }
 
     /** Returns whether the reader had been advised to subscribe. */
@@ -192,23 +204,28 @@ final class InterestTable {
         }
         count(entry.interest, -1);
         countAtServer(entry, -1);
+        if (entry.place != null) {
+            places.giveBack(entry.place);
+        }
+        if (!readersByKind.containsKey(kindOf(entry.interest.filter()))) {
+            stripesByKind.remove(kindOf(entry.interest.filter()));
+        }
         memory.giveBack(memoryBytes(entry.interest));
         return entry.subscribed;
     }
 
     private void countAtServer(Entry entry, int sign) {
-        add(bytesByServer, entry.server, sign * entry.load);
         add(wholeReadersByServer, entry.server, entry.interest.filter().isAll() ? sign : 0);
     }
 
     private void count(Interest interest, int sign) {
         Filter filter = interest.filter();
-        for (String topic : filter.topics().isEmpty() ? List.of(firstTopic(filter)) : filter.topics()) {
+        for (String topic : filter.topics().isEmpty() ? List.of(kindOf(filter)) : filter.topics()) {
             add(slotsByTopic, topic, (long) sign * filter.slots().size());
         }
-        add(readersByFirstTopic, firstTopic(filter), sign);
-        add(bytesByFirstTopic, firstTopic(filter), sign * interest.bytesPerS());
-        add(batchesByFirstTopic, firstTopic(filter), sign * interest.batchesPerS());
+        add(readersByKind, kindOf(filter), sign);
+        add(bytesByKind, kindOf(filter), sign * interest.bytesPerS());
+        add(batchesByKind, kindOf(filter), sign * interest.batchesPerS());
     }
 
     private Map<Integer, Entry> entries(Session session) {

@@ -29,6 +29,7 @@ final class Stripe {
     private Set<String> wantedTopics = new HashSet<>();
     private Slots wantedSlots = Slots.NONE;
     private boolean wantsEveryTopic;
+    private final Set<Filter> wantedFilters = new HashSet<>();
 
     Stripe(Filter filter, long beat) {
         this.filter = filter;
@@ -67,11 +68,17 @@ final class Stripe {
     }
 
     void noteWanted(Filter wanted) {
+        wantedFilters.add(wanted);
         wantedSlots = wantedSlots.with(wanted.slots());
         if (!wantsEveryTopic) {
             wantedTopics.addAll(wanted.topics());
             wantsEveryTopic = wanted.topics().isEmpty() || wantedTopics.size() > Filter.MAX_TOPICS;
         }
+    }
+
+    /** The sizes of the different filters that {@link #takeWanted} would cover, together. */
+    long wantedSize() {
+        return wantedFilters.stream().mapToLong(Filter::size).sum();
     }
 
     /** The narrowest filter for all that has been wanted of it since the last call. */
@@ -80,6 +87,7 @@ final class Stripe {
         wantedTopics = new HashSet<>();
         wantedSlots = Slots.NONE;
         wantsEveryTopic = false;
+        wantedFilters.clear();
         talliedBeat = beat;
         return wanted;
     }

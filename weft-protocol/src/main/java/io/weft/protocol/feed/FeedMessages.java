@@ -79,6 +79,7 @@ public final class FeedMessages {
      * @param reader names the reader within its session
      * @param maySubscribe whether it would, if it has the choice
      * @param server where it would subscribe
+     * @param delayNs how long it waited there for the log's end, when it last looked that up. Zero if it cannot tell, and the greatest value if it keeps away
      * @param rack as in {@link PlanSelectedRead}
      */
     @Tag(0x91D0A6C3)
@@ -89,7 +90,8 @@ public final class FeedMessages {
             String server,
             long bytesPerS,
             long batchesPerS,
-            @Added String rack)
+            @Added String rack,
+            @Added long delayNs)
             implements Request<Advice> {}
 
     /**

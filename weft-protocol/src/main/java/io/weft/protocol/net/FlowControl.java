@@ -84,7 +84,7 @@ public final class FlowControl {
     /** Of small answers that have been given room, and have yet to be sent. They may all be sent at once. */
     private int promisedBytes;
 
-    private final Consumer<Reservation> onPromiseKept = room -> promisedBytes -= room.bytes();
+    private final Consumer<Reservation> onPromiseKept = this::onPromiseKept;
     private @Nullable Reservation arriving;
     private long chargedBytes;
 
@@ -220,7 +220,15 @@ public final class FlowControl {
     }
 
     private boolean unsentFits() {
-        return chargedBytes <= Math.min(MAX_UNSENT_BYTES, fittedBytes + PAUSING_BYTES);
+        return chargedBytes <= Math.min(MAX_UNSENT_BYTES, fittedBytes + promisedBytes + PAUSING_BYTES);
+    }
+
+    /** A large answer was promised while the share was ample, so it fits whatever others have taken since. */
+    private void onPromiseKept(Reservation room) {
+        promisedBytes -= room.bytes();
+        if (room.bytes() > FREE_BYTES) {
+            fittedBytes = Math.min(chargedBytes, fittedBytes + room.bytes());
+        }
     }
 
     /** A slow reader with many turns would keep the room from quick ones. */
