@@ -21,7 +21,6 @@ from . import probes
 from .board import Link, sleep_until
 from .plan import places
 
-DRAIN_S = 10
 KEYS = 1_000_000
 LOG_BYTES = 200_000
 
@@ -181,7 +180,7 @@ class Client(Machine):
         links = self.link.wait_for("links")
         rates = ",".join(f"{self.share(step.rate, links if any(links) else None) or min(step.rate, 1)}:{step.seconds}" for step in plan.steps)
         command = [*self.launcher(), plan.workload.resolve(), "--json", "--quiet", "--in-step", "--seed", plan.index,
-                   "--rates", rates, "--warmup", plan.warmup, "--drain", DRAIN_S, "--history", "history",
+                   "--rates", rates, "--warmup", plan.warmup, "--drain", plan.drain, "--history", "history",
                    *self.publishers(), *self.readers(), *plan.bench_flags]
         if plan.index in plan.racks and not plan.is_kafka:
             command += ["--rack", f"rack-{plan.racks[plan.index]}"]

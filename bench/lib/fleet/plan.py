@@ -53,6 +53,7 @@ def parse(description):
              " a later one of which under 90%% gets through")
     add("--seconds", type=int, default=12, help="of a rate that names none (12)")
     add("--warmup", type=int, default=3, help="seconds before each (3)")
+    add("--drain", type=int, default=10, help="seconds after each, for outcomes and again for readers (10)")
     add("--fault", type=fault, action="append", default=[], metavar="SECOND:kill|pause|restart:leader|owner|PLACES",
         help="during the last rate. A killed node stays down. Places restart in turn, with this checkout in place of --weft")
     add("--pause", type=float, default=5, help="how many seconds a pause lasts, or lie between restarts (5)")
