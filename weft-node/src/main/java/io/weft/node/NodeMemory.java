@@ -104,12 +104,13 @@ final class NodeMemory {
                     HTTP_REQUESTS,
                     HTTP_BATCHES,
                     INDEX_CACHE,
+                    FILTERS,
                     CONNECTIONS,
                     REQUESTS,
                     USERS,
                     LAG_QUESTIONS -> true;
             case RINGS, APPENDS, TAIL_CACHE, DISK_READS, PARKED -> roles.contains(Role.BROKER);
-            case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
+            case FEED_CACHE, FEED_READS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
             case ARCHIVE_CACHE, ARCHIVE_PAGES -> ArchiveServer.runsWith(roles);
             case ROOT_LOG, EPOCHS, CATALOG, TOPICS -> roles.contains(Role.ROOT);

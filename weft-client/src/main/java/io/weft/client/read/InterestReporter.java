@@ -75,7 +75,14 @@ final class InterestReporter {
                 ? advisedServer()
                 : Ranking.of(key, ring).get(0);
         Interest interest = new Interest(
-                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds), rack, delayNs);
+                number,
+                filter,
+                maySubscribe,
+                server,
+                (long) (bytes / seconds),
+                (long) (batches / seconds),
+                rack,
+                delayNs);
         reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;

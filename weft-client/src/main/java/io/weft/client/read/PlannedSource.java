@@ -198,10 +198,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         askedNs = catchingUp ? NOWHERE : home.loop().nowNs();
         delayNs = waitedNs();
         boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
-        if (losing
-                && !closed
-                && wantsMore()
-                && source instanceof FeedSubscriber subscriber) {
+        if (losing && !closed && wantsMore() && source instanceof FeedSubscriber subscriber) {
             subscriber.onLosingGround();
         }
         choose();
@@ -216,7 +213,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     /** Zero unless the wait is its head's doing. */
     private long waitedNs() {
-        return askedNs != NOWHERE && path == Path.SUBSCRIBED && wantsMore() ? 1 + home.loop().nowNs() - askedNs : 0;
+        return askedNs != NOWHERE && path == Path.SUBSCRIBED && wantsMore()
+                ? 1 + home.loop().nowNs() - askedNs
+                : 0;
     }
 
     private boolean wantsMore() {

@@ -123,7 +123,8 @@ public final class Feed {
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
             InterestTable interests = new InterestTable(
                     filters,
-                    rack -> FeedServers.of(sender.view(), firstFaults(host)).plan(rack, true), loop::nowNs);
+                    rack -> FeedServers.of(sender.view(), firstFaults(host)).plan(rack, true),
+                    loop::nowNs);
             lanes.add(new Host.Lane(loop, interests.addTo(routes)));
         }
         host.serve(Service.FEED, lanes);

@@ -328,7 +328,9 @@ final class Head {
 
         boolean take(Gathering other, boolean mayWaste) {
             Filter its = other.stripe.filter;
-            boolean fits = mayWaste ? filter.widensWellTo(its, wantedSize) : filter.or(its).size() <= wantedSize + its.size();
+            boolean fits = mayWaste
+                    ? filter.widensWellTo(its, wantedSize)
+                    : filter.or(its).size() <= wantedSize + its.size();
             if (!ahead.isWithinReach(other.fetchedPosition()) || !fits) {
                 return false;
             }

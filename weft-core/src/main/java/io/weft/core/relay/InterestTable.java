@@ -77,7 +77,11 @@ final class InterestTable {
     private final Map<String, Long> wholeReadersByServer = new HashMap<>();
 
     /** A reader of the whole log at relays needs no {@code place}. */
-    private record Entry(Interest interest, boolean subscribed, String server, @Nullable Place place) {}
+    private record Entry(
+            Interest interest,
+            boolean subscribed,
+            String server,
+            @Nullable Place place) {}
 
     /** {@code plans} gives the plan for a rack. */
     InterestTable(MemoryShare memory, Function<String, ReadPlan> plans, LongSupplier clockNs) {
@@ -102,7 +106,10 @@ final class InterestTable {
                 "rates out of range");
         Principal reader = reply.session().connection().principal();
         Entry last = entries(reply.session()).get(interest.reader());
-        if (last != null && last.place != null && interest.delayNs() > 0 && interest.batchesPerS() >= TIMED_BATCHES_PER_S) {
+        if (last != null
+                && last.place != null
+                && interest.delayNs() > 0
+                && interest.batchesPerS() >= TIMED_BATCHES_PER_S) {
             places.onDelay(last.place, interest.delayNs());
         }
         boolean wasSubscribed = drop(reply.session(), interest.reader());
@@ -166,8 +173,7 @@ final class InterestTable {
         long batches = get(batchesByKind, kindOf(filter));
         // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
         // up.
-        boolean small =
-                batches == 0 || get(bytesByKind, kindOf(filter)) < leeway * SMALL_BATCH_BYTES * batches;
+        boolean small = batches == 0 || get(bytesByKind, kindOf(filter)) < leeway * SMALL_BATCH_BYTES * batches;
         if (plan.relayed() || (small && !filter.isAll())) {
             return wanted >= SHARED_SLOTS;
         }

@@ -28,10 +28,12 @@ class HeadPlacesTest {
         scene.run(4_000);
         double published = (scene.end() - from) * BYTES;
 
-        assertThat((scene.cluster.metric("weft.store.served.bytes") - served) / published).isBetween(0.9, 1.2);
+        assertThat((scene.cluster.metric("weft.store.served.bytes") - served) / published)
+                .isBetween(0.9, 1.2);
         long[] after = sent(scene);
         for (int relay = 0; relay < after.length; relay++) {
-            assertThat((after[relay] - before[relay]) / (3 * published / after.length)).isLessThan(1.5);
+            assertThat((after[relay] - before[relay]) / (3 * published / after.length))
+                    .isLessThan(1.5);
         }
         scene.stopLoad();
         apps.forEach(scene::awaitEnd);
@@ -75,8 +77,9 @@ class HeadPlacesTest {
 
     private static List<App> follow(Scene scene) {
         List<App> apps = IntStream.range(0, READERS)
-                .mapToObj(i ->
-                        scene.app("app-" + i, reader -> reader.topics("topic-" + i % TOPICS).keyShare(i / TOPICS % 4, 4)))
+                .mapToObj(i -> scene.app(
+                        "app-" + i,
+                        reader -> reader.topics("topic-" + i % TOPICS).keyShare(i / TOPICS % 4, 4)))
                 .toList();
         scene.startLoad(Duration.ofMillis(5));
         return apps;
