@@ -77,6 +77,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does a compacted file know of its counts?](counts-in-merged-files.md) | Bounds, and which way they err |
 | [When may a tombstone go?](safe-compaction.md) | After running time has passed, and no partition has an older value |
 | [Which offset has a record after a forced trim?](renumbered-offsets.md) | That of the root's numbering, wherever it is read |
+| [How does a log survive the loss of its site?](standby.md) | A second cluster copies its segments and then a cut of its root. A ceiling keeps their positions apart |
 | [How does a backup keep what it needs?](backup-holds.md) | By a named hold, which brokers and the archive heed |
 | [What if two roots share a bucket?](shared-bucket.md) | Names never repeat, and a root that finds later objects deletes none of its own |
 | [What is trimmed of a broker's excess?](excess.md) | What fits nowhere else, or comes faster than it moves |

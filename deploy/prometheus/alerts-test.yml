@@ -11,6 +11,7 @@ tests:
       - {series: 'weft_cluster_segments_in_too_few_racks{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_slow_stage_seconds{job="weft",node="2",stage="disk"}', values: _x30 0.2x40}
       - {series: 'weft_cluster_warning{job="weft",node="2",kind="certificate"}', values: _x30 1x40}
+      - {series: 'weft_standby_behind_seconds{job="weft",role="primary"}', values: 0.4x29 60+60x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_awaits_release{job="weft"}', values: 0x29 1x40}
@@ -40,6 +41,7 @@ tests:
           - {labels: '{alertname="WeftVoterAbsent"}', value: 1}
           - {labels: '{alertname="WeftCopiesMissing"}', value: 1}
           - {labels: '{alertname="WeftTooFewRacks"}', value: 1}
+          - {labels: '{alertname="WeftStandbyBehind"}', value: 1}
           - {labels: '{alertname="WeftTopicIndexBehind"}', value: 1}
           - {labels: '{alertname="WeftArchiveStuck"}', value: 1}
           - {labels: '{alertname="WeftArchiveAwaitsRelease"}', value: 1}

@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "The loss of one rack would lose data: {{ $value }} segments have no copy in a second. See weft status."
 
+      - alert: WeftStandbyBehind
+        expr: max by (job) (weft_standby_behind_seconds) > 30
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is more than 30 s behind, and the loss of the primary would lose as much. See weft status on both."
+
       - alert: WeftTopicIndexBehind
         expr: max by (job) (weft_cluster_late_indexers) > 0
         for: 5m

@@ -40,6 +40,9 @@ import picocli.CommandLine.Parameters;
             StartWithoutCommand.class,
             RecoverCommand.class,
             BackupCommand.class,
+            StandbyCommands.Switch.class,
+            StandbyCommands.Promote.class,
+            StandbyCommands.Detach.class,
             KeysCommand.class
         })
 final class AdminCommand {

@@ -5,7 +5,9 @@ import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
+import io.weft.cli.local.LocalStandby;
 import io.weft.client.Weft;
+import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.node.Configuration;
@@ -68,6 +70,12 @@ final class ClusterCommand {
         @Option(names = "--secure", description = "Creates it with TLS and tokens. DIR gets ca.pem and admin.token.")
         private boolean secure;
 
+        @Option(
+                names = "--follow",
+                paramLabel = "DIR",
+                description = "Creates it as a standby of the local cluster in that folder, which must be up.")
+        private @Nullable Path primary;
+
         @Override
         public Integer call() throws IOException {
             UsageException.require(
@@ -129,6 +137,10 @@ final class ClusterCommand {
                     .secure(secure)
                     .faults(Objects.requireNonNullElse(faults, 2))
                     .port(Objects.requireNonNullElse(port, DEFAULT_PORT));
+            if (primary != null) {
+                UsageException.require(port != null, "--follow needs --port, since the primary has its own");
+                LocalStandby.follow(LocalCluster.open(primary), layout);
+            }
             settings.forEach(layout::set);
             rolesByNode(count).forEach((node, names) -> layout.set(node, NodeSettings.ROLES.key(), names));
             return LocalCluster.create(folder.path, layout);
@@ -146,6 +158,13 @@ final class ClusterCommand {
             UsageException.require(
                     !secure || first.configuration().isSecure(),
                     "the cluster in " + folder.path + " was created without --secure. Use another --dir");
+            UsageException.require(
+                    primary == null
+                            || !first.configuration()
+                                    .settings()
+                                    .get(ClusterSettings.FOLLOW)
+                                    .isEmpty(),
+                    "the cluster in " + folder.path + " was created without --follow. Use another --dir");
             int count = Math.max(cluster.nodes().size(), Objects.requireNonNullElse(nodes, 0));
             Map<Integer, String> rolesByNode = rolesByNode(count);
             cluster.nodes().forEach(this::requireFoldersAreThere);

@@ -41,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
 
     /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
-            @JsonUnwrapped @JsonIgnoreProperties("latest_incarnation")
+            @JsonUnwrapped @JsonIgnoreProperties({"latest_incarnation", "pairing"})
             Status.Report report,
 
             long localStart,
@@ -52,7 +52,8 @@ final class StatusCommand implements Callable<Integer> {
             @Nullable List<Integer> unfitBrokers,
             @Nullable List<FailedDisk> failedDisks,
             @Nullable Boolean retentionBehind,
-            @Nullable List<LateGroup> groupsBehind) {}
+            @Nullable List<LateGroup> groupsBehind,
+            StandbyCommands.@Nullable Shown standby) {}
 
     @Override
     public Integer call() throws IOException {
@@ -86,7 +87,8 @@ final class StatusCommand implements Callable<Integer> {
                     disks.map(UnfitBrokers::nodes).orElse(null),
                     disks.map(UnfitBrokers::failedDisks).orElse(null),
                     behind.orElse(null),
-                    late.orElse(null)));
+                    late.orElse(null),
+                    StandbyCommands.Shown.of(report.pairing())));
         } else {
             print(
                     report,
@@ -167,6 +169,7 @@ final class StatusCommand implements Callable<Integer> {
             Survival.rackWarnings(report).forEach(System.out::println);
             report.startWaits().forEach(StatusCommand::print);
         }
+        Optional.ofNullable(report.pairing()).ifPresent(StandbyCommands::print);
         Optional.ofNullable(report.archive()).ifPresent(StatusCommand::print);
         if (!report.lateIndexers().isEmpty()) {
             System.out.println(

@@ -163,6 +163,11 @@ public final class Admin {
         return new TransactionAdmin(weft);
     }
 
+    /** Switches to a standby, promotes it or detaches it. */
+    public StandbyAdmin standby() {
+        return new StandbyAdmin(weft, this, context.loop());
+    }
+
     public TopicAdmin topics() {
         return new TopicAdmin(weft, this);
     }
@@ -264,12 +269,14 @@ public final class Admin {
 
     /** The new history usually ends this client before the answer can reach it. */
     private CompletableFuture<Done> accept(PlanRecovery request, Consumer<String> onWork) {
-        return poll(request, "", onWork)
-                .thenApply(plan -> new Done())
-                .exceptionallyCompose(thrown -> thrown.getCause() instanceof WeftException failure
-                                && failure.code() == Failure.Code.OTHER_HISTORY
-                        ? CompletableFuture.completedFuture(new Done())
-                        : CompletableFuture.failedFuture(thrown));
+        return poll(request, "", onWork).thenApply(plan -> new Done()).exceptionallyCompose(Admin::endedByNewHistory);
+    }
+
+    /** A change that begins a history may end this client before its answer comes. */
+    static CompletableFuture<Done> endedByNewHistory(Throwable thrown) {
+        return thrown.getCause() instanceof WeftException failure && failure.code() == Failure.Code.OTHER_HISTORY
+                ? CompletableFuture.completedFuture(new Done())
+                : CompletableFuture.failedFuture(thrown);
     }
 
     private CompletableFuture<RecoveryState> poll(PlanRecovery request, String told, Consumer<String> onWork) {
@@ -284,7 +291,7 @@ public final class Admin {
         });
     }
 
-    private CompletableFuture<Done> after(long delayNs) {
+    CompletableFuture<Done> after(long delayNs) {
         return Weft.start(
                 context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
     }

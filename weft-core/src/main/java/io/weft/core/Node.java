@@ -53,6 +53,7 @@ import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
 import io.weft.core.shard.TransactionRoutes;
+import io.weft.core.standby.Standby;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topic.TopicRetention;
@@ -149,6 +150,8 @@ public final class Node {
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
         BackupSource.addFrontRoutes(front);
+        Standby.addFrontRoutes(front);
+        Standby.checkSettings(host, agent, front.loop());
         Feed.start(host, agent, front);
         front.start();
         agent.start();
@@ -287,6 +290,7 @@ public final class Node {
         root.add(new VoterPlaces(archive, place, root::voters));
         root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
+        root.add(new Standby(host, root, catalog, log));
         BackupSource.addTo(root, catalog, archive);
     }
 

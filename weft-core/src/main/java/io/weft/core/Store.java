@@ -30,6 +30,7 @@ import io.weft.core.segment.StoreMessages.Intact;
 import io.weft.core.segment.StoreMessages.OldCheckpoints;
 import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.standby.SegmentReceiver;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.store.DiskStore;
@@ -173,8 +174,12 @@ public final class Store {
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));
         copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange, onSuspect);
         Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk, bulkDisk);
-        Routes routes = new AppendLane(host, cluster, copies, Use.SYSTEM, "store-system")
-                .routes()
+        Routes routes = SegmentReceiver.beside(
+                        new AppendLane(host, cluster, copies, Use.SYSTEM, "store-system"),
+                        host,
+                        cluster,
+                        copies,
+                        repairer)
                 .onRequest(StoreMessages.Repair.class, repairer::onOrder)
                 .onNotice(StoreMessages.CopyReplaced.class, (session, notice) -> manager.reconsider(notice.segment()))
                 .onRequest(AskReplayed.class, (AskReplayed ask, Reply<Done> reply) -> {
@@ -254,6 +259,8 @@ public final class Store {
 
     private Host.Lane appendLane(Loop loop) {
         String name = "store-" + lanes.indexOf(loop);
-        return new Host.Lane(loop, new AppendLane(host, agent.cluster(loop), copies, Use.BATCHES, name).routes());
+        Cluster cluster = agent.cluster(loop);
+        AppendLane appends = new AppendLane(host, cluster, copies, Use.BATCHES, name);
+        return new Host.Lane(loop, SegmentReceiver.beside(appends, host, cluster, copies, null));
     }
 }

@@ -6,14 +6,17 @@ import static io.weft.node.ProcessSettings.TLS_KEY;
 
 import io.netty.handler.ssl.SslContext;
 import io.weft.core.Node;
+import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,6 +59,11 @@ public record Configuration(Settings settings, Path folder) {
             throw new IllegalArgumentException("seeds must list the addresses of the first root voters, 2f+1 of them");
         }
         seeds.forEach(seed -> address(NodeSettings.SEEDS, seed));
+        settings.get(ClusterSettings.FOLLOW).forEach(primary -> address(ClusterSettings.FOLLOW, primary));
+        if (!settings.get(ClusterSettings.FOLLOW).isEmpty()
+                && !settings.get(StoreSettings.ARCHIVE_URL).isEmpty()) {
+            throw new IllegalArgumentException("a standby cannot have an object store: remove archive.url or follow");
+        }
         checkExposure(settings);
         KafkaRole.check(settings);
         address(NodeSettings.ADVERTISE, NodeSettings.address(settings));
@@ -131,6 +139,21 @@ public record Configuration(Settings settings, Path folder) {
     /** What this node shows to the others. */
     Credentials credentials() throws IOException {
         return new Credentials(settings.get(NodeSettings.CLUSTER_ID), "", clientTls());
+    }
+
+    /** No node's certificate is shown, so the other cluster gives it only the token's rights. */
+    Credentials partnerCredentials() throws IOException {
+        if (settings.get(ProcessSettings.FOLLOW_TOKEN_FILE).isEmpty()) {
+            return Credentials.NONE;
+        }
+        Setting<String> ca =
+                settings.get(ProcessSettings.FOLLOW_TLS_CA).isEmpty() ? TLS_CA : ProcessSettings.FOLLOW_TLS_CA;
+        if (settings.get(ca).isEmpty()) {
+            throw new IllegalArgumentException(
+                    "a token is sent only over TLS, so follow.token.file needs follow.tls.ca");
+        }
+        String token = Files.readString(path(ProcessSettings.FOLLOW_TOKEN_FILE)).strip();
+        return new Credentials("", token, Tls.client(path(ca), null, null));
     }
 
     @Nullable

@@ -65,6 +65,7 @@ public final class ProcessHost implements Host, AutoCloseable {
         clients = new ConnectionLimit(
                 settings.get(ProcessSettings.MAX_CONNECTIONS), memory.share(MemoryUse.CONNECTIONS), given.isSecure());
         transport = new Transport(configuration.credentials(), this::onEscape);
+        transport.setPartnerCredentials(configuration.partnerCredentials());
         folders = new DataFolders(configuration, metrics);
     }
 
@@ -138,6 +139,12 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public @Nullable FileStore objectStore(Loop loop) {
         return bucket == null ? null : new RetryingStore(loop, bucket.on(loop));
+    }
+
+    @Override
+    public boolean hasPartnerCredentials() {
+        return !configuration.isSecure()
+                || !settings().get(ProcessSettings.FOLLOW_TOKEN_FILE).isEmpty();
     }
 
     @Override

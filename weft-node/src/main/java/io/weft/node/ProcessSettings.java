@@ -23,8 +23,15 @@ public final class ProcessSettings {
     public static final Setting<Boolean> INSECURE = Setting.flag(
             "insecure", false, "Listen beyond loopback without TLS, which gives every right to anyone who connects");
 
-    public static final List<Setting<?>> ALL =
-            List.of(DATA_DIR, ROOT_DIR, MAX_CONNECTIONS, TLS_CA, TLS_CERT, TLS_KEY, INSECURE);
+    public static final Setting<String> FOLLOW_TOKEN_FILE = Setting.text(
+            "follow.token.file",
+            "",
+            "A file with a token that has the right to follow. The node shows it to the other cluster of its pair, over TLS");
+    public static final Setting<String> FOLLOW_TLS_CA =
+            Setting.text("follow.tls.ca", "", "That cluster's CA certificate, in PEM, if it is not tls.ca");
+
+    public static final List<Setting<?>> ALL = List.of(
+            DATA_DIR, ROOT_DIR, MAX_CONNECTIONS, TLS_CA, TLS_CERT, TLS_KEY, INSECURE, FOLLOW_TOKEN_FILE, FOLLOW_TLS_CA);
 
     private ProcessSettings() {}
 

@@ -77,6 +77,9 @@ public final class TokensCommand {
                 description = "Groups it may only look at, as for their lag.")
         private List<String> watched = new ArrayList<>();
 
+        @Option(names = "--follow", description = "Lets a standby copy everything, and take over.")
+        private boolean follow;
+
         @Option(names = "--admin", description = "Gives it every right.")
         private boolean admin;
 
@@ -86,13 +89,12 @@ public final class TokensCommand {
         @Override
         public Integer call() throws IOException {
             UsageException.require(
-                    admin || !publish.isEmpty() || !read.isEmpty() || !groups.isEmpty() || !watched.isEmpty(),
-                    "give it some right: --publish, --read, --group, --watch or --admin");
+                    admin || follow || !publish.isEmpty() || !read.isEmpty() || !groups.isEmpty() || !watched.isEmpty(),
+                    "give it some right: --publish, --read, --group, --watch, --follow or --admin");
             String token = Secrets.newToken();
+            Rights rights = new Rights(publish, read, groups, admin).alsoWatching(watched);
             User user = new User(
-                    name,
-                    certificate ? "" : AccessMessages.hash(token),
-                    new Rights(publish, read, groups, admin).alsoWatching(watched));
+                    name, certificate ? "" : AccessMessages.hash(token), follow ? rights.alsoFollowing() : rights);
             change(new AddUser(user, users().revocations()));
             System.out.println(certificate ? "Certificates for " + name + " are accepted now" : token);
             return 0;
@@ -104,9 +106,21 @@ public final class TokensCommand {
         @Option(names = "--json", description = "Prints JSON.")
         private boolean json;
 
-        record Shown(List<String> publish, List<String> read, List<String> groups, List<String> watch, boolean admin) {
+        record Shown(
+                List<String> publish,
+                List<String> read,
+                List<String> groups,
+                List<String> watch,
+                boolean admin,
+                boolean follow) {
             Shown(Rights rights) {
-                this(rights.publish(), rights.read(), rights.used(), rights.watched(), rights.admin());
+                this(
+                        rights.publish(),
+                        rights.read(),
+                        rights.used(),
+                        rights.watched(),
+                        rights.admin(),
+                        rights.follows());
             }
         }
 
@@ -119,7 +133,8 @@ public final class TokensCommand {
                         cell(rights.publish()),
                         cell(rights.read()),
                         cell(rights.groups()),
-                        cell(rights.watch()));
+                        cell(rights.watch()),
+                        rights.follow() ? "yes" : "no");
             }
 
             private static String cell(List<String> names) {
@@ -139,7 +154,7 @@ public final class TokensCommand {
                 Output.json(rows);
             } else {
                 Output.table(
-                        "NAME PROOF ADMIN PUBLISH READ GROUPS WATCH",
+                        "NAME PROOF ADMIN PUBLISH READ GROUPS WATCH FOLLOW",
                         rows.stream().map(Row::cells).toList());
             }
             return 0;

@@ -14,6 +14,7 @@ public final class Binding {
     private final AtomicReference<History> history;
     private final CompletableFuture<Failure> ended = new CompletableFuture<>();
     private volatile boolean metANode;
+    private volatile boolean keepsToPrimary;
 
     /** {@link History#NONE} leaves it to the process, as within a node, which stops if its log is replaced. */
     public Binding(History expected) {
@@ -32,6 +33,15 @@ public final class Binding {
         });
         metANode = true;
         return !own.excludes(met);
+    }
+
+    /** From now on the client goes wherever the log is ordered. */
+    void keepToPrimary() {
+        keepsToPrimary = true;
+    }
+
+    boolean keepsToPrimary() {
+        return keepsToPrimary;
     }
 
     boolean hasMetANode() {

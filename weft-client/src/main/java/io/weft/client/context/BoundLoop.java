@@ -2,11 +2,13 @@ package io.weft.client.context;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class BoundLoop implements Loop {
     private final Loop loop;
     private final Binding binding;
     private final Consumer<String> onStranger;
+    private final Predicate<PrimaryNote> leaves;
     private final Set<CompletableFuture<Failure>> openCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
     private volatile boolean callsBack;
@@ -33,8 +37,9 @@ public final class BoundLoop implements Loop {
     /** Where all that is for the {@code FRONT} service goes, if this loop acts for a user. */
     private @Nullable Endpoint usersFront;
 
-    /** {@code onStranger} is told of each node that has another history, in a sentence. */
-    BoundLoop(Loop loop, Binding binding, Consumer<String> onStranger) {
+    /** {@code onStranger} is told of each node that has another history, in a sentence. {@code leaves} is asked about each that only serves readers. */
+    BoundLoop(Loop loop, Binding binding, Consumer<String> onStranger, Predicate<PrimaryNote> leaves) {
+        this.leaves = leaves;
         this.loop = loop;
         this.binding = binding;
         this.onStranger = onStranger;
@@ -139,6 +144,7 @@ public final class BoundLoop implements Loop {
         private final String address;
         private final Receiver receiver;
         private @Nullable Connection connection;
+        private @Nullable PrimaryNote primary;
 
         Guard(String address, Receiver receiver) {
             this.address = address;
@@ -146,9 +152,22 @@ public final class BoundLoop implements Loop {
         }
 
         @Override
+        public void onReadOnly(PrimaryNote note) {
+            primary = note;
+        }
+
+        @Override
         public void onWelcome(History met) {
             if (binding.meet(met) && !binding.ended().isDone()) {
-                receiver.onWelcome(met);
+                if (primary == null && met.isKnown() && binding.history().isKnown()) {
+                    binding.keepToPrimary();
+                }
+                if (primary != null && leaves.test(primary)) {
+                    Objects.requireNonNull(connection).close();
+                    onClose(Pairing.refusal(primary.addresses()));
+                } else {
+                    receiver.onWelcome(met);
+                }
                 return;
             }
             String message =

@@ -5,6 +5,7 @@ import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
@@ -35,12 +36,14 @@ public final class ClientContext {
     private final BoundLoop loop;
     private final Binding binding;
     private final String ownNode;
+    private final List<String> seeds;
     private final FrontCalls calls;
     private final FrontCalls lagCalls;
     private final List<Runnable> listeners = new ArrayList<>();
     private volatile Topology topology = new Topology(-1, List.of(), 0, List.of());
     private volatile String rack = "";
     private Loop.@Nullable Timer watch;
+    private List<String> movedTo = List.of();
     private boolean closed;
     private boolean refreshing;
     private boolean disputed;
@@ -48,13 +51,15 @@ public final class ClientContext {
     private long nextRefreshNs = Long.MIN_VALUE;
 
     public ClientContext(Loop unbound, List<String> seeds, Binding binding) {
-        this.loop = new BoundLoop(unbound, binding, this::onStranger);
+        this.loop = new BoundLoop(unbound, binding, this::onStranger, this::leavesFor);
         this.binding = binding;
         boolean inNode = binding.history().equals(History.NONE);
         this.ownNode = inNode ? seeds.get(0) : "";
+        this.seeds = List.copyOf(seeds);
         this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds, inNode);
         this.lagCalls =
                 new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0, false, false), seeds, inNode);
+        calls.endAtStandbyIf(() -> !binding.keepsToPrimary());
         onHistoryEnded(this::close);
     }
 
@@ -181,6 +186,29 @@ public final class ClientContext {
                 SEARCH_NS,
                 found -> searching = false,
                 failure -> binding.ended().complete(ending)));
+    }
+
+    /**
+     * A client that was given the primary, or has known a cluster as that, takes no answer from a standby. Its servers stay until the
+     * primary has described its own, whose versions are unrelated.
+     */
+    private boolean leavesFor(PrimaryNote primary) {
+        List<String> addresses = primary.addresses();
+        if (!ownNode.isEmpty() || addresses.isEmpty()) {
+            return false;
+        } else if (addresses.stream().anyMatch(seeds::contains)) {
+            binding.keepToPrimary();
+        }
+        if (binding.keepsToPrimary() && !addresses.equals(movedTo)) {
+            movedTo = addresses;
+            topology = new Topology(-1, topology.servers(), topology.format(), topology.racks());
+            calls.moveTo(addresses);
+            lagCalls.moveTo(addresses);
+        }
+        if (binding.keepsToPrimary()) {
+            refresh();
+        }
+        return binding.keepsToPrimary();
     }
 
     private void refreshed() {

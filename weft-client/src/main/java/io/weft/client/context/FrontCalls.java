@@ -1,5 +1,6 @@
 package io.weft.client.context;
 
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,7 @@ final class FrontCalls {
     private final Loop loop;
     private final Service service;
     private final Request<?> greeting;
-    private final List<String> seeds;
+    private List<String> seeds;
 
     /** Whether the client runs within its first seed, which knows every request that the client does. */
     private final boolean inNode;
@@ -63,6 +65,7 @@ final class FrontCalls {
 
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
+    private BooleanSupplier isReadOnlyForGood = () -> false;
 
     /** {@code greeting} is a request without effect that this service answers in every release. */
     FrontCalls(Loop loop, Service service, Request<?> greeting, List<String> seeds, boolean inNode) {
@@ -72,6 +75,20 @@ final class FrontCalls {
         this.loop = loop;
         this.seeds = List.copyOf(seeds);
         this.addresses = this.seeds;
+    }
+
+    /** Says when a refusal by a cluster that only serves readers ends a call, since the client stays with that. */
+    void endAtStandbyIf(BooleanSupplier isFinal) {
+        isReadOnlyForGood = isFinal;
+    }
+
+    /** Leaves a cluster for another one with the same log. */
+    void moveTo(List<String> newSeeds) {
+        seeds = List.copyOf(newSeeds);
+        addresses = seeds;
+        current = loop.random().nextInt(seeds.size());
+        left.clear();
+        disconnect();
     }
 
     /** The next connection goes to any of them, so that clients do not all stay with their first seed. */
@@ -258,6 +275,10 @@ final class FrontCalls {
         }
 
         private void failed(Session used, long sentNs, Failure failure) {
+            if (Pairing.isRefusal(failure) && isReadOnlyForGood.getAsBoolean()) {
+                fail(new Failure(Failure.Code.INVALID, failure.message()));
+                return;
+            }
             boolean isUnproven = UnprovenServer.caused(failure);
             if (isUnproven) {
                 unproven.add(triedAt);

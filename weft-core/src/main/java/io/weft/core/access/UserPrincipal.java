@@ -62,6 +62,7 @@ record UserPrincipal(long id, User user, List<String> used, List<String> watched
             case GROUP -> used;
             case WATCH -> watched;
             case ADMIN -> List.of();
+            case FOLLOW -> user.rights().follows() ? List.of(EVERYTHING) : List.of();
         };
     }
 }

@@ -186,6 +186,11 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     @Override
+    public void onSiteChanged() {
+        leases.endAll();
+    }
+
+    @Override
     public void onMemberLost(Member lost) {
         leases.onLost(lost.id());
     }

@@ -17,6 +17,7 @@ import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
@@ -114,7 +115,10 @@ public final class Archiver {
 
     private void enlist() {
         Member self = cluster.self();
-        if (enlistedIncarnation == self.incarnation()) {
+        if (Partner.isReadOnly(cluster.view())) {
+            enlistedIncarnation = -1;
+            return;
+        } else if (enlistedIncarnation == self.incarnation()) {
             return;
         }
         String url = host.settings().get(StoreSettings.ARCHIVE_URL);

@@ -14,6 +14,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
@@ -148,9 +149,17 @@ final class Leases {
                 : named.stream().filter(url -> !url.isEmpty()).findFirst().orElse("");
     }
 
+    /** A read-only cluster has the leases of its primary's nodes. */
     void onLost(int node) {
-        archivers.remove(node);
-        fence(lease -> lease.isRunning() && lease.assignment.node() == node);
+        if (!Partner.isReadOnly(root.view())) {
+            archivers.remove(node);
+            fence(lease -> lease.isRunning() && lease.assignment.node() == node);
+        }
+    }
+
+    void endAll() {
+        archivers.clear();
+        fence(lease -> true);
     }
 
     Done grant(GrantLease command, Consumer<Lease> onLeased) {

@@ -10,6 +10,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
 import io.weft.core.replica.Pusher;
+import io.weft.core.view.Partner;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -56,7 +57,16 @@ public final class Broker {
             agent.onJoined(loop, cluster -> {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
                 started.add(lane);
-                routes.onFrame(FrameType.BATCHES, lane::onBatches)
+                boolean[] isReadOnly = {Partner.isReadOnly(cluster.view())};
+                cluster.onChange(() -> isReadOnly[0] = Partner.isReadOnly(cluster.view()));
+                routes.onFrame(FrameType.BATCHES, (session, frame) -> {
+                            if (isReadOnly[0]) {
+                                // Only a client of release 0.5 stays, and its batches could never be ordered here.
+                                session.close();
+                            } else {
+                                lane.onBatches(session, frame);
+                            }
+                        })
                         .onBegin(FrameType.BATCHES, lane::mayBegin)
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true))

@@ -11,10 +11,8 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SegmentUses;
 import io.weft.core.host.NodeSettings;
-import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
-import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
@@ -28,7 +26,6 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AdminMessages.ChangeFaults;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
@@ -36,16 +33,11 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Random;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +52,6 @@ public final class Catalog implements RootPart {
 
     /** Until format 6. It has no segments of substitutes. */
     private static final int FIRST_VERSION = 1;
-
-    private static final int MAX_GUESSED_HOLDERS = 64;
 
     private static final String MEMORY_ADVICE =
             "trim the log, set retention, keep fewer topics, or give the voters a larger heap";
@@ -81,8 +71,6 @@ public final class Catalog implements RootPart {
     private final Losses losses;
     private final FreeSpace freeSpace;
     private final ExcessWatch excess;
-    /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
-    private int guesses;
 
     /** What the leader's repair has found out. */
     private Predicate<Member> refusesCopies = broker -> false;
@@ -163,6 +151,11 @@ public final class Catalog implements RootPart {
         return !pins.isEmpty();
     }
 
+    /** The catalog as a primary and its standby use it. Take one only. */
+    public MirroredSegments mirrored() {
+        return new MirroredSegments(root, closed, unclosed, copies, retention, pins, deletions);
+    }
+
     public Losses losses() {
         return losses;
     }
@@ -206,7 +199,7 @@ public final class Catalog implements RootPart {
             root.change(ViewChange.FactSet.of(new OneRackStores(request.only())));
             return new Done();
         });
-        requests.query(Locate.class, this::locate);
+        requests.query(Locate.class, new Locator(root, closed, copies, losses)::locate);
         requests.query(AskFates.class, this::fates);
         freeSpace.register(requests);
         copies.register(requests);
@@ -410,50 +403,13 @@ public final class Catalog implements RootPart {
     private void onClosed(SegmentInfo info, Closed referred) {
         Closed segment = pins.onClosed(referred);
         if (segment.length() > 0 && segment.mark() >= retention.floor(segment.kind())) {
-            IntList nodes = nodes(info);
+            IntList nodes = Locator.nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
             closed.add(segment, nodes);
             uncounted.onListed(segment.id());
             nodes.forEach((int node) -> freeSpace.onClosed(node, segment.length()));
             nodes.forEach(retention.legacy()::fit);
         }
-    }
-
-    private Locate.Replicas locate(Locate request) {
-        if (request.segment() == Entries.HOLE) {
-            throw new Refusal(
-                    Failure.Code.NOT_FOUND,
-                    "a recovery has given these messages up: seek past them, or upgrade the client, which passes over them");
-        }
-        if (request.fresh() && losses.isShortened(request.segment())) {
-            // The reader may want bytes that are gone, which only the index can tell it.
-            throw new Refusal(Failure.Code.TRIMMED, "a recovery has shortened segment " + request.segment());
-        }
-        SegmentInfo open = root.view().unclosedSegments().get(request.segment());
-        IntList nodes = open != null ? nodes(open) : closed.holders(request.segment());
-        if (nodes == null) {
-            boolean existed = request.segment() < root.view().nextSegment();
-            throw new Refusal(
-                    existed ? Failure.Code.TRIMMED : Failure.Code.NOT_FOUND,
-                    "segment " + request.segment() + (existed ? " has been trimmed" : " does not exist")
-                            + "; the first position kept is " + root.view().start());
-        }
-        List<Member> holders = new ArrayList<>();
-        nodes.forEach((int node) -> holders.add(root.view().members().get(node)));
-        holders.removeIf(Objects::isNull);
-        Stream<Member> candidates = holders.stream().filter(member -> copies.serves(member.id()));
-        if (nodes.intStream().noneMatch(copies::serves)) {
-            // Copies that do not count may still have good records, and readers check what they get.
-            List<Member> brokers = new ArrayList<>(root.view().members().values());
-            brokers.removeIf(member -> !copies.serves(member.id()));
-            if (brokers.size() > MAX_GUESSED_HOLDERS) {
-                Collections.shuffle(brokers, new Random(guesses++));
-            }
-            candidates = Stream.concat(
-                    holders.stream().filter(member -> member.has(Role.BROKER)),
-                    brokers.stream().limit(MAX_GUESSED_HOLDERS));
-        }
-        return new Locate.Replicas(candidates.map(Member::address).toList());
     }
 
     private Fates fates(AskFates request) {
@@ -486,9 +442,5 @@ public final class Catalog implements RootPart {
 
     private String loss() {
         return "the log has stopped because " + closed.orphans() + " segments have lost all their copies";
-    }
-
-    private static IntList nodes(SegmentInfo segment) {
-        return IntArrayList.toList(segment.replicas().stream().mapToInt(Replica::node));
     }
 }

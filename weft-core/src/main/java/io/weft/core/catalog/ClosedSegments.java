@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class ClosedSegments {
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
+    private LongConsumer onChanged = segment -> {};
     private long pageBytes;
     private long rows;
 
@@ -62,7 +64,13 @@ final class ClosedSegments {
         return pageBytes + rows * ROW_BYTES;
     }
 
+    /** Hears of each segment that is added or dropped, or gets another mark. */
+    void observe(LongConsumer observer) {
+        onChanged = observer;
+    }
+
     void add(Closed segment, IntList nodes) {
+        onChanged.accept(segment.id());
         add(segment, group(nodes), 0);
     }
 
@@ -127,6 +135,7 @@ final class ClosedSegments {
 
     /** Gives a pinned segment of batches its real mark. */
     void unpin(long segment, long mark) {
+        onChanged.accept(segment);
         SegmentPage page = page(segment);
         count(segment, -1);
         page.marks[cell(page, segment)] = mark;
@@ -149,6 +158,7 @@ final class ClosedSegments {
 
     /** The segment must be in the table, and in no heap. */
     void drop(long segment) {
+        onChanged.accept(segment);
         rows--;
         unlist(segment);
         SegmentPage page = page(segment);

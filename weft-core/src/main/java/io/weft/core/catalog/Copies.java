@@ -24,6 +24,7 @@ import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -183,13 +184,14 @@ final class Copies {
         }
     }
 
-    /** An inventory waits for the segments of earlier incarnations to close, or it would leave them unchecked. */
+    /** An inventory waits for the segments of earlier incarnations to close, or it would leave them unchecked. A standby lists no such replica. */
     private CopyPage page(AskCopies request) {
         Replica node = request.node();
         requireUp(node);
         for (SegmentInfo segment : root.view().unclosedSegments().values()) {
-            if (segment.replicas().stream()
-                    .anyMatch(replica -> replica.node() == node.node() && !replica.equals(node))) {
+            if (!Partner.isReadOnly(root.view())
+                    && segment.replicas().stream()
+                            .anyMatch(replica -> replica.node() == node.node() && !replica.equals(node))) {
                 throw new Refusal(Failure.Code.NOT_FOUND, "segments of the node's last incarnation are still closing");
             }
         }

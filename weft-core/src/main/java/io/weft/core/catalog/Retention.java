@@ -19,6 +19,8 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +59,9 @@ public final class Retention {
 
     /** Every position below {@code end} had been ordered when the log's clock showed this time. */
     record TimeMark(long clockMs, long end) {}
+
+    /** What a standby copies. */
+    record Ages(long[] floors, long clockMs, List<TimeMark> marks) {}
 
     /** The leader advances the log's clock. Only format 1 heeds {@code retentionMs}. */
     @Tag(0x74C589E5)
@@ -271,8 +276,21 @@ public final class Retention {
         }
     }
 
+    Ages ages() {
+        return new Ages(floors(), clockMs, List.copyOf(marks));
+    }
+
+    /** On a standby. */
+    void adopt(Ages ages) {
+        Arrays.stream(Kind.values()).forEach(kind -> raiseFloor(kind, ages.floors[kind.ordinal()]));
+        clockMs = ages.clockMs;
+        marks.clear();
+        marks.addAll(ages.marks);
+    }
+
     /** A command that was on its way while the setting changed must not trim by the old one. */
     private Done age(AgeLog command) {
+        root.requireWritable();
         long retentionMs = root.view().hasFormat(2) ? retentionMs() : command.retentionMs;
         clockMs = Math.max(clockMs, command.clockMs);
         TimeMark last = marks.peekLast();

@@ -8,6 +8,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Partner;
 import io.weft.protocol.time.Times;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,7 @@ final class RetentionClock {
         countedNs += counts ? Math.min(nowNs - tickedNs, LONGEST_TICK_NS) : 0;
         tickedNs = nowNs;
         if (isOn()
+                && !Partner.isReadOnly(root.view())
                 && root.end() > ArchiveBounds.logStart(root.view())
                 && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS)) {
             agedNs = nowNs;

@@ -9,6 +9,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
@@ -53,6 +54,7 @@ final class UnclosedSegments {
     }
 
     SegmentInfo open(RegisterSegment request, boolean hasRacks) {
+        root.requireWritable();
         ClusterView view = root.view();
         SegmentInfo first = view.unclosedSegments().get(byTag.get(request.tag()));
         if (first != null) {
@@ -99,7 +101,7 @@ final class UnclosedSegments {
 
     void startClosing(long segment) {
         SegmentInfo info = root.view().unclosedSegments().get(segment);
-        if (info == null || info.closing()) {
+        if (info == null || info.closing() || Partner.isReadOnly(root.view())) {
             return;
         }
         if (info.kind() == Kind.BATCHES) {
@@ -117,6 +119,10 @@ final class UnclosedSegments {
             List<Replica> others = info.replicas().stream()
                     .filter(replica -> replica.node() != node)
                     .toList();
+            if (Partner.isReadOnly(root.view())) {
+                mirror(soFar(info), others);
+                return;
+            }
             long version = root.change(
                     new ViewChange.SegmentSet(new SegmentInfo(segment, info.kind(), info.writer(), others, true)));
             if (info.kind() != Kind.BATCHES) {
@@ -125,6 +131,27 @@ final class UnclosedSegments {
                 closing.add(new Closing(segment, version));
             }
         }
+    }
+
+    /** On a standby: opens a segment of the primary, or says how much of it these replicas have. Nobody writes it here. */
+    void mirror(Closed segment, List<Replica> replicas) {
+        progress.put(segment.id(), new Progress(segment.id(), segment.length(), segment.mark()));
+        SegmentInfo info = new SegmentInfo(segment.id(), segment.kind(), new Replica(0, 0), replicas, false);
+        if (!info.equals(root.view().unclosedSegments().get(segment.id()))) {
+            root.change(new ViewChange.SegmentSet(info));
+        }
+    }
+
+    /** Closes all at once, which is safe only where no slice can refer to them any more. */
+    void closeAll() {
+        closing.clear();
+        List.copyOf(progress.keySet()).forEach(this::close);
+    }
+
+    /** Ends a segment without listing it as closed. */
+    void forget(long segment) {
+        byTag.remove(progress.remove(segment).tag);
+        root.change(new ViewChange.SegmentClosed(segment));
     }
 
     void closeConfirmed() {
@@ -160,10 +187,9 @@ final class UnclosedSegments {
 
     private void close(long segment) {
         SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment));
-        Progress known = progress.remove(segment);
-        byTag.remove(known.tag);
-        root.change(new ViewChange.SegmentClosed(segment));
-        onClosed.accept(info, new Closed(segment, info.kind(), known.length, known.mark));
+        Closed referred = soFar(info);
+        forget(segment);
+        onClosed.accept(info, referred);
     }
 
     private boolean isUp(Replica replica) {

@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import java.util.List;
 
@@ -26,8 +27,25 @@ public final class ClusterSettings {
     public static final Setting<Integer> KAFKA_PORT =
             Setting.number("kafka.port", 0, 0, 65_535, "The port of the Kafka listener, or 0 for none");
 
+    public static final Setting<List<String>> FOLLOW = new Setting<>(
+            "follow",
+            "",
+            "Addresses of another cluster. A new cluster that has them becomes its standby",
+            NodeSettings::split);
+
+    public static final Setting<Long> FOLLOW_WINDOW = new Setting<>(
+            "follow.window",
+            String.valueOf(1L << 40),
+            "How many positions the primary may get ahead of this standby before it waits. A promotion skips as many",
+            text -> {
+                if (!text.matches("[1-9][0-9]{3,12}")) {
+                    throw new IllegalArgumentException("expected a number of 4 to 13 digits");
+                }
+                return Long.valueOf(text);
+            });
+
     public static final List<Setting<?>> ALL =
-            List.of(SHARDS, GATHER_BATCHES, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT);
+            List.of(SHARDS, GATHER_BATCHES, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT, FOLLOW, FOLLOW_WINDOW);
 
     private ClusterSettings() {}
 }

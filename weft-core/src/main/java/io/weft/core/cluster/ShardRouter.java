@@ -5,6 +5,7 @@ import io.weft.core.timeline.UnconfirmedLoss;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
@@ -80,7 +81,7 @@ public final class ShardRouter {
             Consumer<R> onReply,
             Consumer<Failure> onFailure) {
         Consumer<Failure> retry = failure -> {
-            if (!failure.isPassing() || failure.equals(Shortage.REFUSAL)) {
+            if (!failure.isPassing() || failure.equals(Shortage.REFUSAL) || Pairing.isRefusal(failure)) {
                 onFailure.accept(failure);
             } else if (cluster.loop().nowNs() + Times.URGENT_RETRY_NS < deadlineNs) {
                 cluster.loop()

@@ -48,6 +48,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,10 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
+
+    /** What a read-only cluster answers. */
+    private static final Set<Class<?>> QUESTIONS =
+            Set.of(DescribeGroup.class, DescribeReading.class, DescribeMembers.class, AskNeverRead.class);
 
     private final LongSupplier logStart;
     private final MemberRequests members;
@@ -181,11 +186,16 @@ public final class Coordinator implements Tenant<GroupTable> {
                     || request instanceof PrepareCommit
                     || request instanceof HoldOffsets
                     || request instanceof CommitOffsets;
-            if (bucket == null || (commits && lane.isShortOfSpace())) {
+            Failure readOnly = lane.readOnlyRefusal();
+            if (readOnly != null && !QUESTIONS.contains(type)) {
+                reply.fail(readOnly);
+                return;
+            } else if (bucket == null || (commits && lane.isShortOfSpace())) {
                 refuseForNow(lane, reply);
                 return;
+            } else if (readOnly == null) {
+                shareFences(bucket, request);
             }
-            shareFences(bucket, request);
             try {
                 R answer = handler.apply(bucket, request);
                 if (request instanceof GroupMessages.Creating<?> creating) {

@@ -43,6 +43,11 @@ public interface Host {
         return null;
     }
 
+    /** Whether another cluster that is as secure as this one would let it in as a standby. */
+    default boolean hasPartnerCredentials() {
+        return true;
+    }
+
     /** Starts accepting connections for a service. Until then they are refused as unavailable. */
     default void serve(Service service, List<Lane> lanes) {
         serve(service, lanes, asked -> asked % lanes.size());

@@ -68,7 +68,7 @@ public final class NodeSettings {
         return Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / nodes / coresForALane));
     }
 
-    private static List<String> split(String text) {
+    public static List<String> split(String text) {
         return Arrays.stream(text.split("[,\\s]+")).filter(s -> !s.isEmpty()).toList();
     }
 

@@ -24,6 +24,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.memory.MemoryShare;
@@ -166,7 +167,7 @@ public final class EpochLog implements RootPart {
         });
         leadership.every(HEARTBEAT_NS, followers::heartbeat);
         agent.onJoined(leadership.loop(), cluster -> {
-            if (leadership.isActive()) {
+            if (leadership.isActive() && !Partner.isReadOnly(state.view())) {
                 new EpochArchiver(host, cluster, leadership, this).start();
             }
         });
@@ -174,6 +175,20 @@ public final class EpochLog implements RootPart {
 
     public long firstEpoch() {
         return firstEpoch;
+    }
+
+    /** For a standby that has the epochs below one: the directory, and the unarchived epochs that it lacks. */
+    public byte[] cutFrom(long epoch) {
+        return Wire.toBytes(Saved.class, new Saved(directory(), unarchived.from(epoch, Long.MAX_VALUE)));
+    }
+
+    /** From a command on a standby: takes what {@link #cutFrom} gave. */
+    public void loadCut(byte[] cut) {
+        Saved saved = Wire.fromBytes(cut, Saved.class);
+        // As on the primary, the newest block stays.
+        unarchived.dropBelow(saved.directory.endEpoch() > archivedEnd ? archivedEnd : 0);
+        load(saved.directory);
+        saved.unarchived.forEach(this::onEpoch);
     }
 
     /** A copy for another loop. */
@@ -286,12 +301,16 @@ public final class EpochLog implements RootPart {
     @Override
     public void load(ByteBuf in) {
         Saved saved = Wire.read(in, Saved.class);
-        firstEpoch = saved.directory.firstEpoch();
-        archivedEnd = saved.directory.endEpoch();
-        spans.clear();
-        spans.addAll(saved.directory.spans());
+        load(saved.directory);
         unarchived.clear();
         saved.unarchived.forEach(unarchived::add);
+    }
+
+    private void load(Directory directory) {
+        firstEpoch = directory.firstEpoch();
+        archivedEnd = directory.endEpoch();
+        spans.clear();
+        spans.addAll(directory.spans());
     }
 
     private record Saved(Directory directory, List<Epoch> unarchived) {}

@@ -99,6 +99,7 @@ final class LeaderlessStatus {
                 List.of(),
                 false,
                 List.of(),
+                null,
                 null);
     }
 

@@ -20,6 +20,7 @@ import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.core.view.Tree;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -27,6 +28,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
@@ -383,6 +385,8 @@ public final class NodeAgent implements Agent {
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);
             }
+            Partner partner = Partner.in(views.view());
+            host.historyGate().setPrimary(partner.role().isReadOnly() ? new PrimaryNote(partner.addresses()) : null);
             host.historyGate().enter(history, lineage.ancestors().isEmpty() ? 0 : lineage.firstSerial());
         }
         if (before.self() != joiner.self() || before.view() != views.view() || before.leader() != finder.leader()) {

@@ -104,6 +104,17 @@ public final class QuotaTable implements RootPart, OwnerLimit {
     }
 
     @Override
+    public void onCutLoaded(boolean changed) {
+        if (changed) {
+            announce();
+        }
+    }
+
+    private void announce() {
+        root.change(ViewChange.FactSet.of(new QuotasChanged(root.view().version())));
+    }
+
+    @Override
     public void lead(Leadership leadership) {
         shares = new ShareServer(
                 (user, direction) -> limit(user, QuotaKeys.of(direction)).value(), leadership.loop()::nowNs);
@@ -136,7 +147,7 @@ public final class QuotaTable implements RootPart, OwnerLimit {
             byUser.keySet().removeIf(user -> !user.equals(EVERY_USER) && !users.has(user));
         }
         command.changes.forEach(this::put);
-        root.change(ViewChange.FactSet.of(new QuotasChanged(root.view().version())));
+        announce();
         return describe(command.user);
     }
 

@@ -11,6 +11,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.admin.BackupMessages.KeepBackup;
@@ -84,6 +85,9 @@ public final class BackupSource {
         Lineage lineage = state.view().fact(Lineage.class);
         if (lineage == null) {
             throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+        }
+        if (Partner.isReadOnly(state.view())) {
+            throw new Refusal(Failure.Code.INVALID, "this cluster only serves readers: back up its primary");
         }
         Rollback rollback = Rollback.in(state.view());
         if (rollback != null) {

@@ -84,6 +84,18 @@ public final class Repairer {
     }
 
     public void onOrder(StoreMessages.Repair order, Reply<Done> reply) {
+        begin(order, null, reply);
+    }
+
+    /** For a standby: copies a segment that is not closed, as far as it reaches now. The catalog is not told. */
+    public void rebuild(Closed segment, Fetcher source, Reply<Done> reply) {
+        begin(
+                new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark(), 0),
+                source,
+                reply);
+    }
+
+    private void begin(StoreMessages.Repair order, @Nullable Fetcher source, Reply<Done> reply) {
         repairsOrdered += order.replaces() == 0 ? 1 : 0;
         RepairLoad load = order.replaces() == 0 ? repairs : moves;
         if (!load.hasRoomFor(order.length()) || !manager.claim(order.segment())) {
@@ -91,7 +103,7 @@ public final class Repairer {
             return;
         }
         load.add(order.length());
-        new Task(order, load, reply).start();
+        new Task(order, source, load, reply).start();
     }
 
     /** One order. */
@@ -99,6 +111,8 @@ public final class Repairer {
         private final Closed segment;
         private final Reply<Done> reply;
         private final Use use;
+        private final Fetcher source;
+        private final boolean isClosed;
         private final int replaces;
         private final Work work;
         private final RepairLoad load;
@@ -114,7 +128,9 @@ public final class Repairer {
         private boolean whole;
         private int reports;
 
-        Task(StoreMessages.Repair order, RepairLoad load, Reply<Done> reply) {
+        Task(StoreMessages.Repair order, @Nullable Fetcher source, RepairLoad load, Reply<Done> reply) {
+            this.isClosed = source == null;
+            this.source = source == null ? fetcher : source;
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
             this.replaces = order.replaces();
             this.work = replaces == 0 ? Work.REPAIR : Work.REBALANCE;
@@ -130,7 +146,7 @@ public final class Repairer {
                     Done::new,
                     done -> onDisk(bulkDisk, () -> checker.isIntact(segment), intact -> {
                         if (intact) {
-                            onDisk(managerDisk, () -> checker.adopt(segment), kept -> report());
+                            onDisk(managerDisk, this::adopt, kept -> report());
                         } else {
                             long heldBytes =
                                     work == Work.REPAIR ? manager.listed().batchBytes() : 0;
@@ -141,6 +157,11 @@ public final class Repairer {
                             });
                         }
                     }));
+        }
+
+        /** A late order must not shorten a copy that has been confirmed to be longer. */
+        private Done adopt() throws IOException {
+            return !isClosed && store.isWhole(segment.id(), segment.length()) ? new Done() : checker.adopt(segment);
         }
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
@@ -167,7 +188,7 @@ public final class Repairer {
                 return;
             }
             long askedNs = loop.nowNs();
-            Fetcher.Fetch fetch = fetcher.fetchSome(
+            Fetcher.Fetch fetch = source.fetchSome(
                     segment.id(),
                     offset,
                     (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(work, syncNs), MOST_STEP_BYTES)),
@@ -231,6 +252,14 @@ public final class Repairer {
         /** It may be lost, or overtaken by another report of this node. Were it left at that, the copy would be made twice, and later pass for an original. */
         private void report() {
             whole = true;
+            if (!isClosed) {
+                if (segment.kind() == Kind.BATCHES) {
+                    store.onBatches(segment.id(), loop.nowNs());
+                }
+                end();
+                reply.send(new Done());
+                return;
+            }
             long incarnation = cluster.self().incarnation();
             cluster.askRoot(
                     new CopyMade(manager.nextTurn(), segment.id(), replaces),

@@ -74,6 +74,11 @@ public final class AppendLane {
                 .onClose((session, cause) -> endWhere(appender -> appender.session == session));
     }
 
+    /** For other work on the same loop that appends. */
+    public SegmentStore.Lane storeLane() {
+        return lane;
+    }
+
     public static Failure failure(IOException cause) {
         return cause instanceof SegmentStore.FullException
                 ? new Failure(Failure.Code.FULL, String.valueOf(cause.getMessage()))

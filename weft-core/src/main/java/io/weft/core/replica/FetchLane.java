@@ -138,8 +138,9 @@ public final class FetchLane {
             this.waiter = Throttle.waiter(connection, this::serve);
             this.filters = new DefinedFilters(
                     loop, session, filterMemory, () -> busyBytes == 0 && queued.isEmpty() && catchingUp.size() == 0);
-            this.allowed = connection.principal().mayAll(Principal.Right.READ);
-            this.mayHaveAnyKind = connection.principal().mayAll(Principal.Right.ADMIN);
+            this.mayHaveAnyKind = connection.principal().mayAll(Principal.Right.ADMIN)
+                    || connection.principal().mayAll(Principal.Right.FOLLOW);
+            this.allowed = mayHaveAnyKind || connection.principal().mayAll(Principal.Right.READ);
         }
 
         void onFetch(ByteBuf body) {

@@ -10,6 +10,7 @@ import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Fate;
 import io.weft.protocol.admin.ChangeMessages.Ticket;
 import io.weft.protocol.admin.ChangeMessages.Verdict;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
@@ -72,6 +73,9 @@ final class AdminLedger implements RootPart {
             if (Upgrade.UNFINISHED.equals(refusal)) {
                 // A passing refusal would have its sender use up one revision after another.
                 throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+            }
+            if (refusal != null && Pairing.isRefusal(refusal)) {
+                throw new Refusal(Failure.Code.INVALID, refusal.message());
             }
             return new Decide(change.ticket(), refusal == null ? Entry.Command.of(command) : null, refusal);
         } catch (Refusal refusal) {

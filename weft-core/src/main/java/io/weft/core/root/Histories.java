@@ -62,12 +62,15 @@ final class Histories implements RootPart {
     private final RootMachine machine;
     private final Members members;
     private final Shards shards;
+    private final boolean follows;
     private int era;
     private boolean pending;
 
     private Runnable beginEra = () -> {};
 
-    Histories(RootMachine machine, Members members, Shards shards) {
+    /** A new cluster that {@code follows} gets its first history from its primary. */
+    Histories(RootMachine machine, Members members, Shards shards, boolean follows) {
+        this.follows = follows;
         this.shards = shards;
         this.machine = machine;
         this.members = members;
@@ -128,7 +131,7 @@ final class Histories implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         Runnable check = () -> {
-            if (pending) {
+            if (pending && !awaitsPrimary()) {
                 boolean unnamed = machine.view().fact(Lineage.class) == null;
                 long log = leadership.loop().random().nextLong(1, Long.MAX_VALUE);
                 leadership.submit(
@@ -141,6 +144,23 @@ final class Histories implements RootPart {
         };
         check.run();
         leadership.every(Times.TICK_NS, check);
+    }
+
+    /** On the leader: whether this is a new standby that has not reached its primary yet. */
+    boolean awaitsPrimary() {
+        return follows && isNew() && machine.view().fact(Lineage.class) == null;
+    }
+
+    int era() {
+        return era;
+    }
+
+    /** From a command: the first history is that of another cluster, while the folders and the root's log are this one's. */
+    void adopt(Lineage other, int ownEra, long log) {
+        set(new Lineage(other.history(), ownEra, other.firstSerial(), other.number(), other.ancestors()));
+        machine.change(ViewChange.FactSet.of(new Origin(0, log, other.number(), true)));
+        machine.change(ViewChange.FactSet.of(SkippedSegments.NONE));
+        pending &= ownEra < era;
     }
 
     private boolean isNew() {

@@ -1,8 +1,10 @@
 package io.weft.core.root;
 
+import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One unbroken leader term of this node as the root's leader. The state holds all that earlier leaders committed. */
@@ -19,6 +21,13 @@ public interface Leadership {
     /** Submits a command whose outcome will be seen in the state, by work that tries again if it must. */
     default void submit(Request<?> command) {
         submit(command, reply -> {}, failure -> {});
+    }
+
+    /** The same as a step of a chain. */
+    default <R> CompletableFuture<R> commit(Request<R> command) {
+        CompletableFuture<R> applied = new CompletableFuture<>();
+        submit(command, applied::complete, Steps.failing(applied));
+        return applied;
     }
 
     /** {@code onDone} gets true if this node still led, and held all that was committed, at some time after the call. */

@@ -85,15 +85,19 @@ public final class Root implements Requests, LocalRoot {
         this.loop = loop;
         this.node = host.settings().get(NodeSettings.NODE_ID);
         this.shards = new Shards(machine, host.fileDescriptors());
-        this.histories = new Histories(machine, members, shards);
+        this.histories = new Histories(
+                machine,
+                members,
+                shards,
+                !host.settings().get(ClusterSettings.FOLLOW).isEmpty());
         this.feed = new ViewFeed(loop, machine, agent);
         this.stalls = new Stalls(loop, machine);
         add(members);
         add(shards);
         add(histories);
         add(ledger);
-        add(new Rollbacks(machine, histories));
         new FaultsChanges(machine).register(this);
+        add(new Rollbacks(machine, histories));
     }
 
     @Override
@@ -121,6 +125,10 @@ public final class Root implements Requests, LocalRoot {
 
     public RootState state() {
         return machine;
+    }
+
+    public Mirror mirror() {
+        return new Mirror(machine, shards, histories);
     }
 
     /** From a command: begins a new history in which no position is given out again, and fences every shard. */
@@ -381,7 +389,10 @@ public final class Root implements Requests, LocalRoot {
                 settings.get(ClusterSettings.GATHER_BATCHES),
                 host.memory(),
                 shards.loads().totalBytes());
-        new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS), policy).start();
+        Duty duty = Duty.of(machine, histories);
+        if (duty != Duty.AWAIT_FIRST_CUT) {
+            new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS), policy).start();
+        }
         VoterReplacer keeper = new VoterReplacer(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
         keeper.start();
@@ -391,6 +402,12 @@ public final class Root implements Requests, LocalRoot {
             keeper.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));
         });
         leading.onViewChange(() -> changes.onView(machine.view()));
-        machine.parts().forEach(part -> part.lead(leading));
+        machine.parts().stream().filter(duty::includes).forEach(part -> part.lead(leading));
+        leading.onViewChange(() -> {
+            if (leading.isActive() && Duty.of(machine, histories) != duty) {
+                leading.end();
+                lead(consensus);
+            }
+        });
     }
 }

@@ -8,6 +8,7 @@ import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -18,6 +19,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +49,9 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
+    /** The tags of the commands that a read-only cluster refuses. */
+    private final Set<Integer> writingCommands = new HashSet<>();
+
     private final SliceLedger ledger = new SliceLedger();
     private final List<ViewChange> changes = new ArrayList<>();
     private final List<Object> outcomes = new ArrayList<>();
@@ -57,6 +62,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private Runnable inspection = () -> {};
     private Supplier<@Nullable RootMachine> blanks = () -> null;
     private ClusterView view = ClusterView.EMPTY;
+    private Partner partner = Partner.in(view);
     private long nextEpoch;
     private long end;
     private long wallMs;
@@ -102,16 +108,31 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     /** Why the leader must not put a command into the log, or null. Every command passes here, also one that another wraps. */
     @Nullable
     Failure refusalOf(Request<?> command) {
+        if (isBarred(Wire.tag(command.getClass()))) {
+            return Partner.refusalIn(view);
+        }
         return view.hasFormat(Upgrade.formatOf(command)) ? refusal(part -> part.admit(command)) : Upgrade.UNFINISHED;
+    }
+
+    boolean isReadOnly() {
+        return partner.role().isReadOnly();
+    }
+
+    private boolean isBarred(int command) {
+        return isReadOnly() && writingCommands.contains(command);
     }
 
     List<RootPart> parts() {
         return parts;
     }
 
+    /** It belongs to the part that was added last. */
     <R, Q extends Request<R>> void addCommand(Class<Q> type, Function<Q, R> apply) {
         if (commands.put(Wire.tag(type), body -> apply.apply(Wire.fromBytes(body, type))) != null) {
             throw new IllegalArgumentException("two commands share the tag of " + type);
+        }
+        if (!Mirror.takesCommandsWhenReadOnly(parts.get(parts.size() - 1))) {
+            writingCommands.add(Wire.tag(type));
         }
     }
 
@@ -157,11 +178,11 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         }
         for (int left = entry.readInt(); left > 0; left--) {
             outcomes.add(execute(Wire.read(entry, Entry.Command.class)));
-            if (marksEpoch) {
-                marksEpoch = false;
+            if (marksEpoch && !isReadOnly()) {
                 beginEpoch();
                 finishEpoch();
             }
+            marksEpoch = false;
             inspection.run();
         }
         List<ViewChange> changed = changes.isEmpty() ? List.of() : List.copyOf(changes);
@@ -180,6 +201,9 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
                     ? earlier
                     : new Failure(Failure.Code.UNAVAILABLE, "slice " + turn.next() + " is next");
         }
+        if (isReadOnly()) {
+            return Partner.refusalIn(view);
+        }
         ShardInfo shard = turn.shard();
         for (RootPart part : parts) {
             Failure failure = part.checkSlice(shard, slice);
@@ -196,6 +220,24 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             part.onSliceGranted(shard, slice, grant);
         }
         return grant;
+    }
+
+    /** From a command: makes an epoch whose positions, up to this one, have no messages. */
+    void addHole(long to) {
+        beginEpoch();
+        for (; end < to; grantedSlices++) {
+            int messages = (int) Math.min(Integer.MAX_VALUE, to - end);
+            Granted.writeHole(epochBytes, messages);
+            end += messages;
+        }
+        finishEpoch();
+    }
+
+    /** From a command: the log has reached so far on the primary. */
+    void advanceTo(long newEnd, long newNextEpoch, long newWallMs) {
+        end = newEnd;
+        nextEpoch = newNextEpoch;
+        wallMs = Math.max(wallMs, newWallMs);
     }
 
     private void beginEpoch() {
@@ -220,7 +262,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
                     "the root's log has a command of a later version of Weft: upgrade this node");
         }
         try {
-            return handler.apply(command.body());
+            return isBarred(command.tag()) ? Partner.refusalIn(view) : handler.apply(command.body());
         } catch (Refusal refusal) {
             return refusal.failure();
         }
@@ -231,7 +273,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         long start = view.start();
         view = view.with(change);
         changes.add(change);
-        if (change instanceof ViewChange.StartSet set) {
+        if (change instanceof ViewChange.FactSet) {
+            partner = Partner.in(view);
+        }
+        if (change instanceof ViewChange.StartSet set && !isReadOnly()) {
             parts.forEach(part -> part.onTrimmed(start, set.start()));
         }
         if (change instanceof ViewChange.ShardsSet set) {
@@ -284,6 +329,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private List<RootPart> savedParts() {
         return parts.stream()
                 .filter(part -> view.hasFormat(firstFormatOf(part.name())))
+                .filter(part -> !part.name().equals(Mirror.PARTNER) || partner.id() != 0)
                 .toList();
     }
 
@@ -319,6 +365,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         int version = readVersion(in);
         Saved saved = Wire.read(in, Saved.class);
         view = readView(version, saved, in);
+        partner = Partner.in(view);
         nextEpoch = saved.nextEpoch;
         end = saved.end;
         wallMs = saved.wallMs;

@@ -6,6 +6,7 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -89,6 +90,20 @@ public interface RootPart {
 
     /** From a command: a history has followed another, and every shard is about to get a new generation. */
     default void onHistoryBegun() {}
+
+    /** From a command on a standby: the primary's state has been loaded, which may have {@code changed} this part's. */
+    default void onCutLoaded(boolean changed) {}
+
+    /** From a command: the cluster is about to stop ordering, or has taken that over, so no node's work for the log goes on. */
+    default void onSiteChanged() {}
+
+    /** From a command: the log has just got the hole of a promotion, where another cluster may have given positions and offsets. */
+    default void onPromoted() {}
+
+    /** On the leader, for the status. It is null unless the cluster has a partner. */
+    default @Nullable Pairing pairing() {
+        return null;
+    }
 
     /** Runs after a node has left the cluster for good. */
     default void onMemberRemoved(int node) {}

@@ -2,7 +2,9 @@ package io.weft.core.root;
 
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.wire.Failure;
 
 /** The replicated state that all of the root's parts share. Give it to a part's constructor. */
 public interface RootState {
@@ -14,6 +16,14 @@ public interface RootState {
 
     /** From a command: has an epoch with no slices follow it, which tells those who follow the epochs to look at the root. */
     void markEpoch();
+
+    /** From a command: refuses it while the cluster only serves readers. */
+    default void requireWritable() {
+        if (Partner.isReadOnly(view())) {
+            Failure refusal = Partner.refusalIn(view());
+            throw new Refusal(refusal.code(), refusal.message());
+        }
+    }
 
     /** The number that the next epoch will have. */
     long nextEpoch();

@@ -133,6 +133,15 @@ final class Shards implements RootPart {
         return pin == null ? 0 : pin.node();
     }
 
+    long lastGeneration() {
+        return lastGeneration;
+    }
+
+    /** From a command: another cluster's shards have had the generations up to this one. */
+    void skipGenerations(long last) {
+        lastGeneration = Math.max(lastGeneration, last);
+    }
+
     ShardLoads loads() {
         return loads;
     }

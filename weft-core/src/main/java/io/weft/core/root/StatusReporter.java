@@ -96,7 +96,7 @@ final class StatusReporter {
             }
         });
         String obstacle = waitingFor();
-        if (obstacle.isEmpty()) {
+        if (obstacle.isEmpty() && !machine.isReadOnly()) {
             probe.check(answer);
         } else {
             answer.accept(obstacle);
@@ -165,7 +165,11 @@ final class StatusReporter {
                                 machine.parts().stream().flatMap(part -> part.warnings(loop.wallMs()).stream()))
                         .limit(MOST_WARNINGS)
                         .toList(),
-                seats.faultsChange());
+                seats.faultsChange(),
+                machine.parts().stream()
+                        .flatMap(part -> Stream.ofNullable(part.pairing()))
+                        .findAny()
+                        .orElse(null));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -22,6 +22,7 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -98,7 +99,16 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     @Override
     public Tenant.@Nullable Owned<S> bucket(int bucket) {
         Shard shard = ownerOf(bucket);
-        return shard == null || shard.isFull() ? null : shard.owned(bucket);
+        if (shard == null) {
+            Bucket followed = placements == null ? null : placements.followed(bucket);
+            return followed == null ? null : new FollowedBucket<>(loop, followed);
+        }
+        return shard.isFull() ? null : shard.owned(bucket);
+    }
+
+    @Override
+    public @Nullable Failure readOnlyRefusal() {
+        return placements == null ? null : placements.readOnlyRefusal();
     }
 
     @Override
@@ -208,7 +218,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     /** Refuses a request for now, unless a shard here owns its bucket and is not busy. */
     void withOwner(int bucket, Predicate<Shard> isBusy, Reply<?> reply, Consumer<Shard> action) {
         Shard shard = ownerOf(bucket);
-        if (shard == null || isBusy.test(shard)) {
+        Failure readOnly = readOnlyRefusal();
+        if (readOnly != null) {
+            reply.fail(readOnly);
+        } else if (shard == null || isBusy.test(shard)) {
             reply.fail(isShortOfSpace() ? Shortage.REFUSAL : Slices.NOT_OWNER);
         } else {
             action.accept(shard);

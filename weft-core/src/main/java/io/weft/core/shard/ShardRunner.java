@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.root.AskWarm;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It keeps true that a generation is started at most once, only on the incarnation that it was given to, and only from
  * a state with every epoch before its first. A follower runs for each shard that this loop stands by for, is taking over,
- * or has lately been asked about.
+ * or has lately been asked about. A read-only cluster runs only followers.
  */
 final class ShardRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
@@ -45,6 +49,7 @@ final class ShardRunner {
     private Map<ShardInfo, Long> takeovers = new LinkedHashMap<>();
 
     private long firstIdentity;
+    private @Nullable Failure readOnlyRefusal;
 
     private record Range(int first, int end) {
         static Range of(ShardInfo shard) {
@@ -67,6 +72,22 @@ final class ShardRunner {
 
     List<Shard> shards() {
         return shards;
+    }
+
+    /** In a read-only cluster: a bucket that this loop would own, once its follower has caught up. */
+    @Nullable
+    Bucket followed(int bucket) {
+        for (ShardInfo shard : readOnlyRefusal() == null ? Set.<ShardInfo>of() : takeovers.keySet()) {
+            if (shard.owns(bucket) && follow(Range.of(shard)).hasReached(shard.firstEpoch())) {
+                return follow(Range.of(shard)).buckets().get(bucket);
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    Failure readOnlyRefusal() {
+        return readOnlyRefusal;
     }
 
     /** Follows a range for a while, and says whether it is ready to be taken over. */
@@ -99,6 +120,8 @@ final class ShardRunner {
     }
 
     void reconcile() {
+        ClusterView view = context.cluster().view();
+        readOnlyRefusal = Partner.isReadOnly(view) ? Partner.refusalIn(view) : null;
         long first = context.firstIdentity();
         boolean isNewHistory = first != firstIdentity;
         if (isNewHistory) {
@@ -161,7 +184,7 @@ final class ShardRunner {
     }
 
     private void takeOverWhatIsReady() {
-        if (takeovers.isEmpty()) {
+        if (takeovers.isEmpty() || readOnlyRefusal != null) {
             return;
         }
         for (ShardInfo info : List.copyOf(takeovers.keySet())) {

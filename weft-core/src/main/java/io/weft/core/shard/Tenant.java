@@ -79,6 +79,11 @@ public interface Tenant<S extends Tenant.State<S>> {
 
         /** Whether records can no longer be stored. Refuse those that can wait, so that there is room for the others. */
         boolean isShortOfSpace();
+
+        /** The answer to any change while the cluster only serves readers, or null. Its buckets then take only questions. */
+        default @Nullable Failure readOnlyRefusal() {
+            return null;
+        }
     }
 
     /** A bucket under its owner. Once the owner is deposed, records are dropped and replies fail as unavailable. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.core.broker.TopicRegistration.TopicsDeleted;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Settings;
@@ -92,7 +93,7 @@ public final class TopicRegistry implements RootPart {
 
     /** The fact that the root has done so, when this was the log's end. */
     @Tag(0x70C1A021)
-    record TopicsAdopted(long position) {}
+    public record TopicsAdopted(long position) {}
 
     /** The root's command for a {@link ChangeTopics}. */
     @Tag(0x70C1A022)
@@ -213,6 +214,14 @@ public final class TopicRegistry implements RootPart {
                 ask -> store().page(
                                 ask, root.end(), root.nextEpoch(), root.view().fact(Rebased.class)));
         requests.routes().onRequest(DescribeTopics.class, waiters::await);
+    }
+
+    /** Any topic may have been deleted. */
+    @Override
+    public void onCutLoaded(boolean changed) {
+        if (changed) {
+            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+        }
     }
 
     @Override

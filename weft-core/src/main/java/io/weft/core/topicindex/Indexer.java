@@ -11,6 +11,7 @@ import io.weft.core.index.LocalIndex;
 import io.weft.core.topic.TopicRegistry.ReviveTopic;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.Progress;
+import io.weft.core.view.Partner;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
@@ -131,6 +132,11 @@ final class Indexer {
         return samples.copyOf(ref);
     }
 
+    /** Whether a sample is due that has not been stored. */
+    boolean lacksSample() {
+        return ended != null || deltaBytes() > mostDeltaBytes / 4 * 3;
+    }
+
     boolean canStore() {
         return !sampler.isStuck();
     }
@@ -210,7 +216,8 @@ final class Indexer {
 
     /** A sample at the trim point saves a replay, so the feed waits there for the one before it, but not for long. */
     private boolean awaitsStore(Digest batch) {
-        boolean isThere = ended != null && grid.isTrimDueAt(batch.endPosition() - 1);
+        boolean isThere =
+                ended != null && grid.isTrimDueAt(batch.endPosition() - 1) && !Partner.isReadOnly(cluster.view());
         standsSinceNs = isThere ? Math.min(standsSinceNs, loop.nowNs()) : Long.MAX_VALUE;
         return isThere && loop.nowNs() - standsSinceNs < PATIENCE_NS / 2;
     }
@@ -245,7 +252,7 @@ final class Indexer {
 
     /** Samples go on while a trim is prepared, or a slow replay would leave a longer one for the next trim. */
     private void store() {
-        if (stopped || !unrevived.isEmpty()) {
+        if (stopped || !unrevived.isEmpty() || Partner.isReadOnly(cluster.view())) {
             return;
         }
         IndexPlan plan = state.plan();

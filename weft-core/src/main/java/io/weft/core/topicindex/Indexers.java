@@ -17,6 +17,7 @@ import io.weft.core.topicindex.IndexMessages.SampleCopy;
 import io.weft.core.topicindex.IndexMessages.TryReading;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.memory.MemoryShare;
@@ -77,6 +78,8 @@ public final class Indexers {
     private @Nullable Indexer indexer;
     private Loop.@Nullable Timer ticks;
     private volatile long position = -1;
+    private boolean isReadOnly;
+    private long startedNs;
 
     private Indexers(Host host, Cluster cluster, LocalIndex epochs, ArchivedCounts archive) {
         this.archive = archive;
@@ -165,7 +168,8 @@ public final class Indexers {
         if (!Objects.equals(before, lineage)) {
             topics = new TopicFollower(cluster::askRoot);
         }
-        if (!buckets.equals(owned) || !Objects.equals(before, lineage)) {
+        if (!buckets.equals(owned) || !Objects.equals(before, lineage) || isReadOnly != Partner.isReadOnly(view)) {
+            isReadOnly = Partner.isReadOnly(view);
             owned = buckets;
             restart();
         }
@@ -182,6 +186,7 @@ public final class Indexers {
         }
         pendingLookups.setIndexer(null);
         position = -1;
+        startedNs = cluster.loop().nowNs();
         memory.count(0);
         root = owned.isEmpty() ? null : new RootSync(cluster, topics, owned, this::onState);
         ticks = owned.isEmpty() ? null : cluster.loop().every(Times.TICK_NS, this::onTick);
@@ -215,7 +220,15 @@ public final class Indexers {
         followRoot();
     }
 
+    /** A read-only cluster stores no samples. Its indexers begin again from the primary's, so that their memory and replays stay short. */
     private void onTick() {
+        if (isReadOnly
+                && indexer != null
+                && indexer.position() >= 0
+                && indexer.lacksSample()
+                && cluster.loop().nowNs() - startedNs > Times.LONG_IDLE_NS) {
+            restart();
+        }
         followRoot();
         pendingLookups.onTick();
         if (indexer != null) {

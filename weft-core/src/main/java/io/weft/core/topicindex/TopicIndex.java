@@ -288,6 +288,19 @@ public final class TopicIndex implements RootPart {
     }
 
     @Override
+    public void onCutLoaded(boolean changed) {
+        plan = IndexPlan.in(root.view());
+    }
+
+    /** Offsets go on above all that the old primary can give. No record lies beyond the hole yet, so nothing is counted again. */
+    @Override
+    public void onPromoted() {
+        Numbering numbering = plan.numbering().withBaseAt(root.end());
+        noteRebased(numbering);
+        set(plan.withNumbering(numbering));
+    }
+
+    @Override
     public void lead(Leadership leadership) {
         watch = new IndexerWatch(leadership, root, () -> plan);
         leadership.onEnd(() -> watch = null);
@@ -389,14 +402,18 @@ public final class TopicIndex implements RootPart {
         if (numbering.ranges().length > 2 * MAX_RANGES) {
             numbering = numbering.plus(numbering.ranges()[1], numbering.ranges()[2]);
         }
+        noteRebased(numbering);
+        set(next.withNumbering(numbering).inNextGeneration());
+        release();
+        root.markEpoch();
+    }
+
+    private void noteRebased(Numbering numbering) {
         if (root.view().hasFormat(6)) {
             Rebased earlier = root.view().fact(Rebased.class);
             long first = earlier == null ? plan.numbering().base() : earlier.first();
             root.change(ViewChange.FactSet.of(new Rebased(first, numbering.base())));
         }
-        set(next.withNumbering(numbering).inNextGeneration());
-        release();
-        root.markEpoch();
     }
 
     /** Samples tell earlier offsets only if those are consecutive from where the renumbering begins. */

@@ -7,6 +7,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -156,6 +157,13 @@ public final class Spares {
     }
 
     private void register(RegisterSegment request) {
+        if (Partner.isReadOnly(cluster.view())) {
+            cluster.loop().schedule(Times.SHORT_RETRY_NS, () -> {
+                asked.remove(request.replicas());
+                onRegistered.run();
+            });
+            return;
+        }
         cluster.askRoot(
                 request,
                 info -> {

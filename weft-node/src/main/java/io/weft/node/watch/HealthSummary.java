@@ -39,6 +39,7 @@ record HealthSummary(
                 && report.absentVoters().isEmpty()
                 && report.slowStages().isEmpty()
                 && report.warnings().isEmpty()
+                && (report.pairing() == null || report.pairing().problem().isEmpty())
                 && disks.failedDisks().isEmpty()
                 && survives == report.faults()
                 && report.nodes().stream().allMatch(node -> node.up() && !disks.includes(node.id()));

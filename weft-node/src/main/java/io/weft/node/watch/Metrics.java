@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.weft.client.GroupLag;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,6 +128,15 @@ public final class Metrics {
                     archive.holds().stream().anyMatch(Status.Hold::awaitsRelease) ? 1 : 0);
             constant(registry, "weft.cluster.faults", Tags.empty(), report.faults());
             constant(registry, "weft.cluster.faults.wanted", Tags.empty(), report.wantedFaults());
+            Pairing pairing = report.pairing();
+            if (pairing != null) {
+                double behindS = pairing.behindMs() < 0 ? Double.POSITIVE_INFINITY : pairing.behindMs() / 1000.0;
+                constant(
+                        registry,
+                        "weft.standby.behind.seconds",
+                        Tags.of("role", pairing.role().label()),
+                        behindS);
+            }
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

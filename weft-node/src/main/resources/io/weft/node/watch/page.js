@@ -176,7 +176,9 @@ function draw(overview, points) {
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
   const weak = survives !== null && survives < status.faults ? `, but it survives only ${survives} now` : '';
-  find('#cluster').textContent = `f = ${status.faults}${weak}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
+  const lag = status.pairing?.behindMs >= 0 ? `, with the standby ${(status.pairing.behindMs / 1000).toFixed(1)} s behind` : '';
+  const pair = status.pairing ? ` · ${status.pairing.role.toLowerCase()}${lag}` : '';
+  find('#cluster').textContent = `f = ${status.faults}${weak}${log}${pair} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '') +
       (status.segmentsInTooFewRacks > 0 ? ` · segments in too few racks: ${status.segmentsInTooFewRacks}` : '');

@@ -100,6 +100,7 @@ class HealthSummaryTest {
                 List.of(),
                 false,
                 List.of(),
+                null,
                 null));
     }
 

@@ -31,6 +31,7 @@ public final class AccessMessages {
      */
     public record Rights(List<String> publish, List<String> read, List<String> groups, boolean admin) {
         private static final String WATCH_MARK = "\t";
+        private static final String FOLLOW_MARK = "\n";
 
         public Rights alsoWatching(List<String> watched) {
             Stream<String> marked = watched.stream().map(WATCH_MARK::concat);
@@ -38,9 +39,22 @@ public final class AccessMessages {
                     publish, read, Stream.concat(groups.stream(), marked).toList(), admin);
         }
 
+        /** With the right of a standby. */
+        public Rights alsoFollowing() {
+            return new Rights(
+                    publish,
+                    read,
+                    Stream.concat(groups.stream(), Stream.of(FOLLOW_MARK)).toList(),
+                    admin);
+        }
+
+        public boolean follows() {
+            return groups.contains(FOLLOW_MARK);
+        }
+
         public List<String> used() {
             return groups.stream()
-                    .filter(group -> !group.startsWith(WATCH_MARK))
+                    .filter(group -> !group.startsWith(WATCH_MARK) && !group.equals(FOLLOW_MARK))
                     .toList();
         }
 

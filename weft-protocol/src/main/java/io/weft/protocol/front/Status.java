@@ -1,6 +1,7 @@
 package io.weft.protocol.front;
 
 import io.weft.protocol.wire.Added;
+import io.weft.protocol.wire.Omitted;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
@@ -28,6 +29,7 @@ public record Status() implements Request<Status.Report> {
      * @param needsTwoRacks whether {@code racks.min} has publishers wait for a second rack
      * @param warnings up to 64
      * @param faultsChange null unless f is being changed. Meanwhile {@code faults} is the lower of the two
+     * @param pairing null unless the cluster is a standby, or has one
      */
     public record Report(
             String clusterId,
@@ -52,7 +54,8 @@ public record Status() implements Request<Status.Report> {
             @Added List<StartWait> startWaits,
             @Added boolean needsTwoRacks,
             @Added List<Warning> warnings,
-            @Added @Nullable FaultsChange faultsChange) {
+            @Added @Nullable FaultsChange faultsChange,
+            @Added @Omitted @Nullable Pairing pairing) {
         /** The f by which copies are written. It is above {@code faults} while that is being raised. */
         public int wantedFaults() {
             return faultsChange == null ? faults : faultsChange.wanted;
@@ -108,7 +111,8 @@ public record Status() implements Request<Status.Report> {
                     startWaits,
                     needsTwoRacks,
                     warnings,
-                    faultsChange);
+                    faultsChange,
+                    pairing);
         }
     }
 

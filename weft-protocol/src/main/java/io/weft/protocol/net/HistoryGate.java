@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process's history, and the sessions that rely on it. It keeps true that a connection which expects another history
@@ -15,6 +17,7 @@ public final class HistoryGate {
     private final AtomicLong arrivals = new AtomicLong();
     private volatile History history = History.NONE;
     private volatile long firstSerial;
+    private volatile @Nullable PrimaryNote primary;
 
     private record Guest(long number, Session session, Loop loop, History expected) {}
 
@@ -34,9 +37,27 @@ public final class HistoryGate {
         }
         firstSerial = nextFirstSerial;
         history = next;
-        // In order of arrival, so that a simulated run repeats.
+        close(expected -> expected.equals(History.FIRST_MET) || next.excludes(expected));
+    }
+
+    /** Null unless the cluster only serves readers. Read it after {@link #admit}. */
+    public @Nullable PrimaryNote primary() {
+        return primary;
+    }
+
+    /** When the cluster stops ordering, its clients have to connect again, and so hear of that before any further answer. */
+    public void setPrimary(@Nullable PrimaryNote next) {
+        boolean stopsOrdering = primary == null && next != null;
+        primary = next;
+        if (stopsOrdering) {
+            close(expected -> !expected.equals(history.anyBranch()));
+        }
+    }
+
+    /** In order of arrival, so that a simulated run repeats. */
+    private void close(Predicate<History> expects) {
         guests.values().stream()
-                .filter(guest -> guest.expected.equals(History.FIRST_MET) || next.excludes(guest.expected))
+                .filter(guest -> expects.test(guest.expected))
                 .sorted(Comparator.comparingLong(Guest::number))
                 .forEach(guest -> guest.loop.execute(guest.session::close));
     }

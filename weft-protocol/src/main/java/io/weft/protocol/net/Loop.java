@@ -43,6 +43,11 @@ public interface Loop extends Executor {
     /** Starts connecting. Frames may be sent at once. A failure arrives later, as {@link Receiver#onClose}. */
     Connection connect(Endpoint endpoint, Receiver receiver);
 
+    /** The same for a node of this cluster's primary or standby. A loop that has no credentials for that shows its own. */
+    default Connection connectToPartner(Endpoint endpoint, Receiver receiver) {
+        return connect(endpoint, receiver);
+    }
+
     /** Whether the caller's thread is known to run this loop just now. Any thread may ask. */
     default boolean isCurrent() {
         return false;

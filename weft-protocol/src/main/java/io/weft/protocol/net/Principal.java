@@ -74,6 +74,8 @@ public interface Principal {
         GROUP,
         /** To list and describe. Whoever may use a group may watch it, but only {@code --watch '*'} gives this for all. */
         WATCH,
-        ADMIN
+        ADMIN,
+        /** To copy all that the cluster has, as its standby, and to take over from it. It is held for all or not at all. */
+        FOLLOW
     }
 }

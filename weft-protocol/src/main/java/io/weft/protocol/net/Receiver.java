@@ -21,6 +21,9 @@ public interface Receiver {
         return true;
     }
 
+    /** Just before {@link #onWelcome}, if the node's cluster only serves readers. */
+    default void onReadOnly(PrimaryNote primary) {}
+
     /** On an outgoing connection, before anything else arrives: the history that the node has. */
     default void onWelcome(History history) {}
 

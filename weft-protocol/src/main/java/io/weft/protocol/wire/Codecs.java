@@ -208,7 +208,8 @@ final class Codecs {
         };
     }
 
-    private record Component(Method accessor, Codec codec, boolean nullable, boolean added, boolean unsent) {}
+    private record Component(
+            Method accessor, Codec codec, boolean nullable, boolean added, boolean unsent, boolean omitted) {}
 
     private static final class RecordCodec implements Codec {
         /** What an absent component is read from. */
@@ -232,7 +233,8 @@ final class Codecs {
                         nested(component.getGenericType()),
                         nullable,
                         added,
-                        component.isAnnotationPresent(Unsent.class)));
+                        component.isAnnotationPresent(Unsent.class),
+                        component.isAnnotationPresent(Omitted.class)));
             }
             try {
                 constructor = type.getDeclaredConstructor(
@@ -245,6 +247,7 @@ final class Codecs {
 
         @Override
         public void write(ByteBuf out, Object record) {
+            int end = out.writerIndex();
             for (Component component : components) {
                 if (component.unsent) {
                     continue;
@@ -261,7 +264,9 @@ final class Codecs {
                 if (value != null || !component.nullable) {
                     component.codec.write(out, Objects.requireNonNull(value));
                 }
+                end = value == null && component.omitted ? end : out.writerIndex();
             }
+            out.writerIndex(end);
         }
 
         @Override

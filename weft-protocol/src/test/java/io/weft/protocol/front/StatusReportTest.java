@@ -49,6 +49,7 @@ class StatusReportTest {
                 List.of(),
                 false,
                 List.of(),
+                null,
                 null);
     }
 }

@@ -50,6 +50,7 @@ public final class SimCluster {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final SimWorld world;
+    private final String site;
     private final int faults;
     private final Map<String, String> common = new HashMap<>(SMALL);
     private final List<Map<String, String>> ownSettings = new ArrayList<>();
@@ -60,7 +61,12 @@ public final class SimCluster {
 
     /** Describes 2f+1 nodes with every default role. Nothing runs until {@link #start()}. */
     public SimCluster(long seed, int faults) {
-        this.world = new SimWorld(seed);
+        this(new SimWorld(seed), "n", faults);
+    }
+
+    private SimCluster(SimWorld world, String site, int faults) {
+        this.world = world;
+        this.site = site;
         this.faults = faults;
         this.observer = world.machine("observer:0").newLoop();
         for (int i = 0; i < 2 * faults + 1; i++) {
@@ -68,6 +74,13 @@ public final class SimCluster {
         }
         common.put("faults", String.valueOf(faults));
         common.put("seeds", String.join(",", addresses()));
+    }
+
+    /** Describes a standby with this cluster's common settings, whose machines' names begin with {@code name}. */
+    public SimCluster standby(String name, int standbyFaults) {
+        SimCluster standby = new SimCluster(world, name, standbyFaults);
+        common.forEach(standby.common::putIfAbsent);
+        return standby.set("cluster.id", name).set("follow", String.join(",", addresses()));
     }
 
     /** Changes a setting for every node, from its next start. */
@@ -260,11 +273,11 @@ public final class SimCluster {
         return new Settings(values);
     }
 
-    private List<String> addresses() {
-        return ids().stream().map(SimCluster::address).toList();
+    public List<String> addresses() {
+        return ids().stream().map(this::address).toList();
     }
 
-    private static String address(int id) {
-        return "n" + id + ":7400";
+    private String address(int id) {
+        return site + id + ":7400";
     }
 }

@@ -98,7 +98,7 @@ final class SimConnection implements Connection {
             flow = new FlowControl(lane.loop(), host.memory(), new Metered());
         }
         History own = host.historyGate().admit(session, lane.loop(), expected);
-        peer().inbox.welcome(own);
+        peer().inbox.welcome(own, host.historyGate().primary());
         if (own.excludes(expected)) {
             Failure refusal = HistoryGate.refusal(own);
             shut(refusal);

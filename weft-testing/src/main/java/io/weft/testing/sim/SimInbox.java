@@ -9,12 +9,14 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ final class SimInbox {
 
     /** The WELCOME, which arrives with the first packet. */
     private @Nullable History welcome;
+
+    private @Nullable PrimaryNote primary;
 
     /** Null until either machine has a thin link. */
     private @Nullable SimStream stream;
@@ -65,7 +69,8 @@ final class SimInbox {
         this.owner = owner;
     }
 
-    void welcome(History history) {
+    void welcome(History history, @Nullable PrimaryNote note) {
+        primary = note;
         welcome = history;
     }
 
@@ -222,6 +227,7 @@ final class SimInbox {
         History met = welcome;
         welcome = null;
         if (met != null && !owner.isClosed()) {
+            Optional.ofNullable(primary).ifPresent(owner.receiver()::onReadOnly);
             owner.receiver().onWelcome(met);
         }
         while (reading && !incoming.isEmpty() && incoming.peek().dueNs <= world.nowNs() && read(incoming.peek())) {

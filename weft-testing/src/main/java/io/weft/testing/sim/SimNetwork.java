@@ -111,6 +111,17 @@ public final class SimNetwork {
         }
     }
 
+    /** Ends the cuts between two groups. */
+    public void join(Collection<SimMachine> left, Collection<SimMachine> right) {
+        for (SimMachine one : left) {
+            for (SimMachine other : right) {
+                cut.remove(new Link(one, other));
+                cut.remove(new Link(other, one));
+            }
+        }
+        changed();
+    }
+
     /** Ends all cuts and slowness. */
     public void heal() {
         cut.clear();

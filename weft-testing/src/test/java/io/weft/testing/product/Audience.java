@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.ReaderBuilder;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.product.Removal.Path;
 import io.weft.testing.product.WeftFollower.Kind;
 import java.util.ArrayList;
@@ -113,6 +114,16 @@ final class Audience {
         followers.subList(lasting, followers.size()).forEach(Follower::leave);
         followers.subList(lasting, followers.size()).clear();
         followers.forEach(Follower::relax);
+    }
+
+    /** The same with new readers alone, at a standby that has caught up. */
+    void auditAt(SimCluster standby) {
+        List<Follower> lasting = List.copyOf(followers);
+        followers.clear();
+        stage.readAt(standby);
+        audit();
+        stage.readAt(stage.cluster);
+        followers.addAll(lasting);
     }
 
     private void followWholeLog(Kind kind) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * One seed's run of all features together. In each round an operator gives random commands amid load, readers and faults. Then the
- * faults heal, and everything is read on every path. Odd seeds have a bucket, and a quarter change f.
+ * faults heal, and everything is read on every path. Odd seeds have a bucket, a quarter have a standby, and a quarter change f.
  *
  * <p>The rule: each acknowledged message is readable on every path, at one position and one offset, unless a setting, a command or an
  * accepted plan removed it. A reader is told of each real loss, and of no other. Unless it is told, it ends on each key's true state in a
@@ -32,6 +32,7 @@ public final class ProductSimulation {
     private final GroupOperator groups;
     private final Backups backups;
     private final FaultsOperator faultsOperator;
+    private final Standbys standbys;
 
     /** What a run did. Two runs of one seed give equal results. */
     record Result(int acknowledged, long checkedCommands, long events) {}
@@ -49,6 +50,7 @@ public final class ProductSimulation {
         groups = new GroupOperator(stage, operator, audience);
         backups = new Backups(stage);
         faultsOperator = new FaultsOperator(stage, operator);
+        standbys = new Standbys(stage, watch.cuts);
     }
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
@@ -66,6 +68,9 @@ public final class ProductSimulation {
         stage.cluster.start();
         TopicOperator.NAMES.forEach(topics::establish);
         audience.gather();
+        if (stage.hasStandby) {
+            standbys.start();
+        }
         for (int round = 0; round < ROUNDS; round++) {
             playRound();
             backups.finish();
@@ -121,6 +126,9 @@ public final class ProductSimulation {
         if (stage.changesFaults) {
             commands.add(faultsOperator::change);
         }
+        if (stage.hasStandby) {
+            commands.addAll(List.of(standbys::disturb, standbys::disturb));
+        }
         return commands;
     }
 
@@ -159,5 +167,10 @@ public final class ProductSimulation {
         audience.audit();
         watch.awaitFloors();
         stage.ledger.settle();
+        if (stage.hasStandby) {
+            standbys.replaceIfStopped();
+            stage.note("an audit of the standby begins");
+            audience.auditAt(standbys.catchUp());
+        }
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ProductSimulationTest {
     static LongStream seeds() {
-        return LongStream.range(0, 14);
+        return LongStream.concat(LongStream.range(0, 14), LongStream.of(16, 18, 20));
     }
 
     @ParameterizedTest(name = "seed {0}")

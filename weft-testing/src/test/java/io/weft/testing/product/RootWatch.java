@@ -8,6 +8,7 @@ import io.weft.core.archive.FileEntry;
 import io.weft.core.cluster.RackRule;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.standby.CutWatch;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
@@ -19,9 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 
 /** Checks the root's invariants on every voter after every command, and passes on each change when the first voter makes it. */
 final class RootWatch {
+    final CutWatch cuts = new CutWatch();
+
     private final Stage stage;
     private final RemovalCheck removals;
     private final Map<String, SortedMap<FileEntry.Key, FileEntry>> trees = new HashMap<>();
@@ -32,7 +36,10 @@ final class RootWatch {
     RootWatch(Stage stage) {
         this.stage = stage;
         this.removals = new RemovalCheck(stage);
-        stage.cluster.onEachRoot(root -> root.inspect(new Voter(root.state())::check));
+        stage.cluster.onEachRoot(root -> {
+            Consumer<List<RootPart>> check = new Voter(root.state())::check;
+            root.inspect(check.andThen(cuts::watch));
+        });
     }
 
     long commands() {

@@ -39,18 +39,22 @@ final class Stage implements SimClients {
     /** Such a cluster has five nodes with every role. */
     final boolean changesFaults;
 
+    final boolean hasStandby;
+
     final Ledger ledger = new Ledger();
     /** The newest record of each topic that any voter has had. */
     final Map<String, Topic> records = new TreeMap<>();
 
     Mandate mandate = new Mandate();
 
+    private SimCluster readSite;
     private final Map<String, Weft> clients = new HashMap<>();
     private final Map<Integer, SimFetching> listeners = new HashMap<>();
 
     Stage(long seed) {
         random = new SplittableRandom(~seed);
         hasBucket = seed % 2 != 0;
+        hasStandby = !hasBucket && seed % 32 >= 16;
         cluster = KeptLog.clusterOf(seed, hasBucket)
                 .set("kafka.partitions", "2")
                 .set("shards", oneOf("1", "2"))
@@ -59,6 +63,7 @@ final class Stage implements SimClients {
         String timeout = oneOf("250ms", "1s", "1s", "2s");
         cluster.set("failure.timeout", timeout).set("root.election.timeout", timeout);
         world = cluster.world();
+        readSite = cluster;
         http = new SimHttp(cluster);
         changesFaults = seed % 16 >= 12;
         while (changesFaults && cluster.ids().size() < 5) {
@@ -74,7 +79,7 @@ final class Stage implements SimClients {
     }
 
     Weft readers() {
-        return clients.computeIfAbsent("readers", cluster::client);
+        return clients.computeIfAbsent("readers", readSite::client);
     }
 
     Weft writers() {
@@ -92,9 +97,16 @@ final class Stage implements SimClients {
     /** Of a node that is drawn at random, unless that is down. */
     Optional<SimFetching> anyListener() {
         listeners.values().removeIf(listener -> !listener.isAlive());
-        return Optional.of(pick(cluster.ids()))
-                .filter(id -> cluster.machine(id).isRunning())
-                .map(id -> listeners.computeIfAbsent(id, node -> new SimFetching(cluster, node).expectGaps()));
+        return Optional.of(pick(readSite.ids()))
+                .filter(id -> readSite.machine(id).isRunning())
+                .map(id -> listeners.computeIfAbsent(id, node -> new SimFetching(readSite, node).expectGaps()));
+    }
+
+    /** The readers' process starts again, and it and Kafka's consumers go to this cluster. */
+    void readAt(SimCluster site) {
+        readSite = site;
+        crashClient(0);
+        listeners.clear();
     }
 
     /** For a new history. */

@@ -31,13 +31,15 @@ final class MetricsTable {
     private static final int MOST_SCRAPES = 600;
     private static final int PAUSE_MS = 100;
 
-    /** A healthy node without TLS has no series of these, so a scrape cannot show them. */
+    /** A healthy node without TLS or a standby has no series of these, so a scrape cannot show them. */
     private static final Map<String, Family> ONLY_AFTER_FAULTS = Map.of(
             "weft.cluster.slow.stage.seconds",
                     new Family("weft_cluster_slow_stage_seconds", "gauge", "`node`, `stage`"),
             "weft.group.trouble", new Family("weft_group_trouble", "gauge", "`group`, `reason`"),
             "weft.cluster.warning", new Family("weft_cluster_warning", "gauge", "`kind`, `node`"),
             "weft.tls.certificate.end.seconds", new Family("weft_tls_certificate_end_seconds", "gauge", ""),
+            "weft.standby.behind.seconds", new Family("weft_standby_behind_seconds", "gauge", "`role`"),
+            "weft.standby.received.bytes", new Family("weft_standby_received_bytes_total", "counter", ""),
             "weft.store.replica.changes", new Family("weft_store_replica_changes_total", "counter", "`to`"));
 
     private record Family(String name, String type, String labels) {

@@ -18,7 +18,7 @@ import java.util.List;
 final class Dialer {
     private Dialer() {}
 
-    static Connection dial(NettyLoop loop, Endpoint endpoint, Receiver receiver) {
+    static Connection dial(NettyLoop loop, Endpoint endpoint, Credentials credentials, Receiver receiver) {
         InetSocketAddress address;
         Channel channel;
         try {
@@ -31,7 +31,6 @@ final class Dialer {
         }
         Sockets.tune(channel);
         channel.config().setRecvByteBufAllocator(new ReadPlan());
-        Credentials credentials = loop.transport().credentials();
         SslContext tls = credentials.tls();
         if (tls != null) {
             SslHandler handler = Tls.connecting(tls, address);
@@ -44,6 +43,7 @@ final class Dialer {
         }
         SocketConnection connection = new SocketConnection(loop, channel, endpoint.address(), Principal.TRUSTED);
         connection.setReceiver(receiver);
+        connection.show(credentials);
         channel.pipeline().addLast(connection);
         Throwable notRegistered = loop.eventLoop().register(channel).cause();
         if (notRegistered != null) {

@@ -13,10 +13,12 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.NodeConnectionLimit;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Wire;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -266,7 +268,12 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         accepted.setPeerRelease(peer.release());
         accepted.showLife(service);
         History own = target.accept(accepted, peer.history(), accepted::setReceiver);
-        accepted.send(Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own));
+        ByteBuf welcome = Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own);
+        PrimaryNote primary = loop.transport().historyGate().primary();
+        if (primary != null) {
+            Wire.write(welcome, PrimaryNote.class, primary);
+        }
+        accepted.send(welcome);
         accepted.setReading(true);
         if (own.excludes(peer.history())) {
             accepted.refuse(HistoryGate.refusal(own));

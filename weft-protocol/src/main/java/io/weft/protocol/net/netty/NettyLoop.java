@@ -137,8 +137,14 @@ public final class NettyLoop implements Loop {
             throw new IllegalArgumentException("a node can act for a user only at its own address");
         }
         return own == null
-                ? Dialer.dial(this, endpoint, receiver)
+                ? Dialer.dial(this, endpoint, transport.credentials(), receiver)
                 : LocalConnection.open(this, own, endpoint, receiver);
+    }
+
+    @Override
+    public Connection connectToPartner(Endpoint endpoint, Receiver receiver) {
+        requireCurrent();
+        return Dialer.dial(this, endpoint, transport.partnerCredentials(), receiver);
     }
 
     /** Netty's handler for NIO would swallow a guest's interrupt. */

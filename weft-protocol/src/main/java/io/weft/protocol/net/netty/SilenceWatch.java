@@ -65,7 +65,7 @@ final class SilenceWatch extends Vigil implements Receiver {
                     Failure.Code.UNREACHABLE,
                     "the connection to " + endpoint.address() + " went silent, though a new one got through"));
         } else if (silentTicks == dialTick) {
-            rival = Dialer.dial(loop, endpoint, this);
+            rival = Dialer.dial(loop, endpoint, connection.shown(), this);
         }
         return true;
     }

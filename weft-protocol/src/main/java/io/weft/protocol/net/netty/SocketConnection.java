@@ -14,6 +14,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
@@ -39,6 +40,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable FlowControl flow;
     private @Nullable Vigil vigil;
     private @Nullable Endpoint dialed;
+    private Credentials shown = Credentials.NONE;
     private final long madeNs = System.nanoTime();
     /** Signs of life say nothing of the service, so they do not count as received. */
     private long aliveBytes;
@@ -106,6 +108,14 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     boolean isReading() {
         return channel.config().isAutoRead();
+    }
+
+    void show(Credentials credentials) {
+        shown = credentials;
+    }
+
+    Credentials shown() {
+        return shown;
     }
 
     void sayHello(Endpoint to, Hello hello, History expected) {
@@ -334,6 +344,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 fail(welcome.refusal(peer));
             } else {
                 MalformedException.require(tls || intact, "a damaged WELCOME");
+                if (body.isReadable() && receiver != null) {
+                    receiver.onReadOnly(Wire.read(body, PrimaryNote.class));
+                }
                 onWelcome(welcome);
             }
         } else if (type == FrameType.LENGTH) {

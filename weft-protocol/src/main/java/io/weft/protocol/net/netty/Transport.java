@@ -37,6 +37,7 @@ public final class Transport implements AutoCloseable {
     private final HistoryGate historyGate = new HistoryGate();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final Resolver resolver = new Resolver(InetAddress::getAllByName);
+    private volatile Credentials partnerCredentials = Credentials.NONE;
     private volatile @Nullable Listener listener;
     private volatile Consumer<Channel> onSecured = channel -> {};
     private volatile boolean hasMetCluster;
@@ -82,6 +83,15 @@ public final class Transport implements AutoCloseable {
 
     Credentials credentials() {
         return credentials;
+    }
+
+    /** Sets what a node shows to the other cluster of its pair. */
+    public void setPartnerCredentials(Credentials shown) {
+        partnerCredentials = shown;
+    }
+
+    Credentials partnerCredentials() {
+        return partnerCredentials;
     }
 
     Resolver resolver() {

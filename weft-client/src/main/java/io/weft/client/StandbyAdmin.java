@@ -1,0 +1,75 @@
+package io.weft.client;
+
+import io.weft.client.context.BoundLoop;
+import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.PlanPromotion;
+import io.weft.protocol.admin.StandbyMessages.Promote;
+import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
+import io.weft.protocol.admin.StandbyMessages.SwitchRoles;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Changes which cluster of a pair orders. Get it from {@link Admin#standby()}. It needs the admin right, and no call blocks. */
+public final class StandbyAdmin {
+    private final Weft weft;
+    private final Admin admin;
+    private final BoundLoop loop;
+
+    StandbyAdmin(Weft weft, Admin admin, BoundLoop loop) {
+        this.weft = weft;
+        this.admin = admin;
+        this.loop = loop;
+    }
+
+    /**
+     * On a standby: has it take over from its primary, which then follows it. Nothing is lost. It waits for the standby to be close
+     * behind, and fails if that takes longer than the timeout. The switch may then still happen within a few seconds.
+     *
+     * @param onWaiting hears how things stand meanwhile
+     */
+    public CompletableFuture<Pairing> switchOver(Duration timeout, Consumer<Pairing> onWaiting) {
+        return planPromotion()
+                .thenCompose(plan -> poll(plan.pairing().switches(), loop.nowNs() + timeout.toNanos(), onWaiting));
+    }
+
+    /** On a standby: says what a promotion would keep. It changes nothing. */
+    public CompletableFuture<PromotionPlan> planPromotion() {
+        return weft.ask(new PlanPromotion());
+    }
+
+    /**
+     * On a standby: makes it a primary, and gives up whatever it has not copied. That begins a new history, so connect again
+     * afterwards.
+     */
+    public CompletableFuture<Done> promote() {
+        return Weft.<Long>start(
+                        loop, (onDrawn, never) -> onDrawn.accept(loop.random().nextLong()))
+                .thenCompose(random -> admin.change(new Promote(random)))
+                .exceptionallyCompose(Admin::endedByNewHistory);
+    }
+
+    /** On a primary: forgets its standby. Unless that hears of it, the standby must never be promoted. */
+    public CompletableFuture<Done> detach() {
+        return admin.change(new Detach());
+    }
+
+    private CompletableFuture<Pairing> poll(long switches, long deadlineNs, Consumer<Pairing> onWaiting) {
+        return weft.ask(new SwitchRoles(switches)).thenCompose(now -> {
+            if (now.switches() != switches) {
+                return CompletableFuture.completedFuture(now);
+            } else if (loop.nowNs() - deadlineNs > 0) {
+                return CompletableFuture.failedFuture(new WeftException(
+                        Failure.Code.UNAVAILABLE,
+                        "the standby has not taken over: "
+                                + (now.problem().isEmpty() ? "it is too far behind" : now.problem())));
+            }
+            onWaiting.accept(now);
+            return admin.after(Times.FAST_TICK_NS).thenCompose(due -> poll(switches, deadlineNs, onWaiting));
+        });
+    }
+}

@@ -1,0 +1,239 @@
+package io.weft.core.catalog;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.Member;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog as a primary lists it for its standby, and as the standby keeps it. All calls come on the root's loop.
+ *
+ * <p>On a standby, a segment is unclosed from before any broker gets a byte of it until it has its last length and mark. It stays so when
+ * a replica is lost. Its replicas are those that last confirmed its length, under the incarnation that did. So the brokers' own
+ * work on closed segments never meets one that grows.
+ */
+public final class MirroredSegments {
+    private final RootState root;
+    private final ClosedSegments closed;
+    private final UnclosedSegments unclosed;
+    private final Copies copies;
+    private final Retention retention;
+    private final Pins pins;
+    private final RecentDeletions deletions;
+
+    /** A segment of the primary as far as it is referred to, and the primary's nodes that have it. */
+    public record Row(Closed segment, boolean isClosed, int[] nodes) {}
+
+    /** These replicas of the standby have synced a segment up to its length. */
+    public record Arrival(Closed segment, boolean isClosed, List<Replica> replicas) {}
+
+    MirroredSegments(
+            RootState root,
+            ClosedSegments closed,
+            UnclosedSegments unclosed,
+            Copies copies,
+            Retention retention,
+            Pins pins,
+            RecentDeletions deletions) {
+        this.deletions = deletions;
+        this.root = root;
+        this.closed = closed;
+        this.unclosed = unclosed;
+        this.copies = copies;
+        this.retention = retention;
+        this.pins = pins;
+    }
+
+    /** Hears of each closed segment that is added or dropped, or gets another mark. */
+    public void observe(LongConsumer observer) {
+        closed.observe(observer);
+    }
+
+    public LongStream closedIds() {
+        return closed.groups().stream()
+                .flatMapToLong(group -> IntStream.range(0, group.size()).mapToLong(group::segment));
+    }
+
+    public boolean isClosed(long segment) {
+        return closed.holders(segment) != null;
+    }
+
+    public Row closedRow(long segment) {
+        return new Row(
+                closed.get(segment),
+                true,
+                Objects.requireNonNull(closed.holders(segment)).toIntArray());
+    }
+
+    /** Those that anything refers to. */
+    public Stream<Row> unclosedRows() {
+        return root.view().unclosedSegments().values().stream()
+                .map(info ->
+                        new Row(unclosed.soFar(info), false, Locator.nodes(info).toIntArray()))
+                .filter(row -> row.segment.length() > 0);
+    }
+
+    /** The floors, the log's clock and the pins. */
+    public byte[] saveRules() {
+        ByteBuf out = Unpooled.buffer();
+        Wire.write(out, Retention.Ages.class, retention.ages());
+        pins.save(out);
+        return ByteBufUtil.getBytes(out);
+    }
+
+    /** On a standby: how much of a segment that is not closed here has been confirmed. */
+    public int arrivedBytes(long segment) {
+        SegmentInfo info = root.view().unclosedSegments().get(segment);
+        return info == null ? 0 : unclosed.soFar(info).length();
+    }
+
+    /** On a standby: the replicas of a segment that is not closed here, as far as they still run and may keep it. */
+    public List<Member> liveReplicas(long segment) {
+        SegmentInfo info = root.view().unclosedSegments().get(segment);
+        return info == null
+                ? List.of()
+                : copies
+                        .membersOf(info.replicas().stream()
+                                .filter(replica -> root.view().isUp(replica.node(), replica.incarnation()))
+                                .toList())
+                        .stream()
+                        .filter(member -> !member.draining())
+                        .limit(root.faults() + 1L)
+                        .toList();
+    }
+
+    /** On a standby: completes some replicas to enough, or gives null if too few brokers will do. */
+    public @Nullable List<Member> place(long segment, List<Member> given, Predicate<Member> usable) {
+        Predicate<Member> fits = usable.and(member -> copies.counts(member.id()));
+        int from = ReplicaPlacement.anywhere(Long.hashCode(segment >> Records.LANE_BITS));
+        List<Member> completed = copies.placement().complete(given, from, fits);
+        return completed != null ? completed : copies.placement().complete(List.of(), from, fits);
+    }
+
+    /** From a command: brokers may get bytes of a segment from now on. Returns whether it is new here. */
+    public boolean expect(Closed segment) {
+        boolean isNew = !isClosed(segment.id()) && !unclosed.contains(segment.id());
+        if (isNew) {
+            unclosed.mirror(new Closed(segment.id(), segment.kind(), 0, Long.MIN_VALUE), List.of());
+        }
+        return isNew;
+    }
+
+    /**
+     * From a command. More bytes harm no state that refers to fewer, so they count at once. A segment whose mark depends on the
+     * pins closes only with the cut that brings those.
+     */
+    public void arrive(Arrival arrival) {
+        Closed segment = arrival.segment;
+        if (unclosed.contains(segment.id()) && segment.length() >= arrivedBytes(segment.id())) {
+            boolean isPinned = segment.mark() == Closed.PINNED;
+            long mark = isPinned ? root.end() : segment.mark();
+            unclosed.mirror(new Closed(segment.id(), segment.kind(), segment.length(), mark), arrival.replicas);
+            if (arrival.isClosed && !isPinned && !pins.has(segment.id())) {
+                close(segment);
+            }
+        }
+    }
+
+    /**
+     * From the command that loads a cut.
+     *
+     * @param rows those that {@link #differs} finds
+     * @param gone those that the primary has no longer
+     */
+    public void load(byte[] rules, List<Row> rows, long[] gone) {
+        for (Row row : rows) {
+            Closed segment = row.segment;
+            if (unclosed.contains(segment.id()) && row.isClosed) {
+                close(segment);
+            } else if (unclosed.contains(segment.id())) {
+                unclosed.reference(segment.id(), 0, segment.mark());
+            } else if (isClosed(segment.id()) && closed.get(segment.id()).mark() == Closed.PINNED) {
+                closed.unpin(segment.id(), segment.mark());
+            }
+        }
+        ByteBuf in = Unpooled.wrappedBuffer(rules);
+        retention.adopt(Wire.read(in, Retention.Ages.class));
+        pins.clear();
+        pins.load(in);
+        drop(gone);
+    }
+
+    /** Whether a segment whose bytes have arrived has yet to close, or has another mark. A mark can rise without a new byte. */
+    public boolean differs(Row row) {
+        long id = row.segment.id();
+        SegmentInfo info = root.view().unclosedSegments().get(id);
+        return info == null
+                ? !closed.get(id).equals(row.segment)
+                : row.isClosed || !unclosed.soFar(info).equals(row.segment);
+    }
+
+    /** From a command. */
+    public void drop(long[] segments) {
+        LongSet inHeaps = new LongOpenHashSet();
+        for (long segment : segments) {
+            if (unclosed.contains(segment)) {
+                unclosed.forget(segment);
+            } else if (isClosed(segment)) {
+                Closed row = closed.get(segment);
+                if (row.kind() == Kind.ARCHIVE || row.mark() == Closed.PINNED) {
+                    closed.drop(segment);
+                    deletions.add(segment);
+                } else {
+                    inHeaps.add(segment);
+                }
+            }
+        }
+        if (!inHeaps.isEmpty()) {
+            closed.remove(inHeaps);
+        }
+    }
+
+    /** From a command of a primary that stops ordering: every segment ends where it is referred to. */
+    public void closeOwn() {
+        unclosed.closeAll();
+    }
+
+    /** From a command of a standby that takes over: every segment ends where it has been confirmed. */
+    public void closeMirrored() {
+        for (SegmentInfo info : root.view().unclosedSegments().values()) {
+            unclosed.mirror(unclosed.soFar(info), checkable(info));
+        }
+        unclosed.closeAll();
+    }
+
+    private void close(Closed segment) {
+        SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment.id()));
+        unclosed.forget(segment.id());
+        closed.add(segment, IntArrayList.toList(checkable(info).stream().mapToInt(Replica::node)));
+    }
+
+    /** One that has restarted has taken its inventory without this segment. If it still has the copy, it offers that. */
+    private List<Replica> checkable(SegmentInfo info) {
+        return info.replicas().stream()
+                .filter(replica -> {
+                    Member member = root.view().members().get(replica.node());
+                    return member != null && (!member.up() || member.incarnation() == replica.incarnation());
+                })
+                .toList();
+    }
+}

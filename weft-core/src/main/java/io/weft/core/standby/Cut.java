@@ -1,0 +1,48 @@
+package io.weft.core.standby;
+
+import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.root.Mirror;
+import io.weft.core.view.Partner;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.wire.Sized;
+import java.util.List;
+
+/**
+ * A primary's state between two entries of its root's log, as far as a standby lacks it.
+ *
+ * @param base the ticket of the cut that it goes on from, or 0 if it lists everything
+ * @param isLast whether the primary has handed over, so that whoever loads it orders from then on
+ * @param primary the primary's own fact, with the primary's addresses
+ * @param parts those that have changed
+ * @param rows the unclosed segments, and the closed ones that have changed
+ * @param gone the closed segments that have been dropped
+ * @param brokers those that the rows name, if they are up
+ */
+@Sized
+record Cut(
+        Mark mark,
+        long base,
+        boolean isLast,
+        Partner primary,
+        Mirror.Counters counters,
+        List<ViewChange.FactSet> facts,
+        List<Mirror.SavedPart> parts,
+        byte[] epochs,
+        byte[] rules,
+        List<Row> rows,
+        long[] gone,
+        List<Broker> brokers) {
+    /** Names a cut, and the primary's view at that moment. */
+    @Sized
+    record Mark(long ticket, long leaderTerm, long version) {
+        static final Mark NONE = new Mark(0, 0, 0);
+    }
+
+    record Broker(int node, String address) {}
+
+    /** With only what the standby's root must still do to its segments. */
+    Cut toLoad(List<Row> differing, long[] dropped) {
+        return new Cut(
+                mark, base, isLast, primary, counters, facts, parts, epochs, rules, differing, dropped, List.of());
+    }
+}

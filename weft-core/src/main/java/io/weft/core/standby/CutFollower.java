@@ -1,0 +1,227 @@
+package io.weft.core.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.client.context.Binding;
+import io.weft.client.context.ClientContext;
+import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.host.Settings;
+import io.weft.core.host.Steps;
+import io.weft.core.root.Leadership;
+import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.CutPage;
+import io.weft.core.standby.CutMessages.ReadCut;
+import io.weft.core.standby.CutMessages.Supersede;
+import io.weft.core.standby.PairCommands.BeginFollowing;
+import io.weft.core.standby.PairCommands.EndPair;
+import io.weft.core.standby.PairCommands.LoadCut;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.view.Partner;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PartnerLoop;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a root's leader does towards a primary, one round after another. It asks for a cut, has the brokers copy what that refers to,
+ * and loads it. After any failure it asks for a later cut, and what has been copied stays. A promoted one tells its old primary.
+ */
+final class CutFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(CutFollower.class);
+
+    private final Pair pair;
+    private final Leadership leadership;
+    private final Loop loop;
+    private final List<String> configured;
+    private final long window;
+    private final SegmentCopier copier;
+    private @Nullable ClientContext primary;
+    private long reportedEnd;
+    private long handOverUntilNs;
+    private long nextWarningNs;
+    private boolean isClose;
+    private String problem = "";
+
+    CutFollower(Settings settings, Pair pair, Leadership leadership) {
+        this.pair = pair;
+        this.leadership = leadership;
+        this.loop = leadership.loop();
+        this.configured = settings.get(ClusterSettings.FOLLOW);
+        this.window = settings.get(ClusterSettings.FOLLOW_WINDOW);
+        this.copier = new SegmentCopier(pair, leadership);
+        this.handOverUntilNs = loop.nowNs();
+        this.nextWarningNs = loop.nowNs();
+    }
+
+    void start() {
+        leadership.onEnd(this::disconnect);
+        nextRound();
+    }
+
+    void wantSwitch() {
+        handOverUntilNs = loop.nowNs() + Times.RELAYED_CALL_NS;
+    }
+
+    long reportedEnd() {
+        return reportedEnd;
+    }
+
+    Pairing describe() {
+        return pair.partner().describe(behindMs(), problem);
+    }
+
+    long bytesLeft() {
+        return copier.bytesLeft();
+    }
+
+    private long behindMs() {
+        return pair.partner().role() == Role.STANDBY
+                ? Math.max(0, loop.wallMs() - pair.loaded().askedMs())
+                : -1;
+    }
+
+    private void nextRound() {
+        Role role = pair.partner().role();
+        boolean isNew = pair.root.view().fact(Lineage.class) == null;
+        if (!leadership.isActive() || !(isNew || role.follows() || role == Role.PROMOTED)) {
+            disconnect();
+            return;
+        }
+        long beganNs = loop.nowNs();
+        Steps.await(
+                loop,
+                isNew ? begin() : role.follows() ? follow() : tellOfPromotion(),
+                done -> {
+                    problem = "";
+                    isClose = loop.nowNs() - beganNs < Times.RELAYED_CALL_NS;
+                    loop.schedule(Math.max(0, beganNs + Times.POLL_NS - loop.nowNs()), this::nextRound);
+                },
+                this::onFailure);
+    }
+
+    private void onFailure(Failure failure) {
+        isClose = false;
+        problem = failure.message();
+        if (leadership.isActive() && loop.nowNs() - nextWarningNs >= 0) {
+            nextWarningNs = loop.nowNs() + Times.WARNING_PAUSE_NS;
+            LOG.warn("The other cluster of the pair is not being followed or told: {}", problem);
+        }
+        loop.schedule(failure.isPassing() ? Times.SHORT_RETRY_NS : Times.SLOW_TICK_NS, this::nextRound);
+    }
+
+    private CompletableFuture<Done> begin() {
+        return ask(new AskLineage())
+                .thenCompose(lineage -> leadership.commit(new BeginFollowing(
+                        lineage, pair.mirror.era(), loop.random().nextLong(1, Long.MAX_VALUE), configured)));
+    }
+
+    private CompletableFuture<Done> tellOfPromotion() {
+        Partner self = pair.self();
+        return ask(new Supersede(self.id(), self.addresses()))
+                .thenCompose(told -> leadership.commit(new EndPair(self.id())));
+    }
+
+    private CompletableFuture<Done> follow() {
+        Partner self = pair.self();
+        long askedMs = loop.wallMs();
+        AskCut ask = new AskCut(
+                self,
+                pair.history(),
+                pair.loaded().mark(),
+                pair.root.nextEpoch(),
+                window,
+                behindMs(),
+                isClose && loop.nowNs() - handOverUntilNs < 0,
+                copier.takeRebuilt());
+        return ask(ask).exceptionallyCompose(thrown -> Steps.cause(thrown).code() == Failure.Code.NOT_FOUND
+                        ? leadership
+                                .commit(new EndPair(self.id()))
+                                .thenCompose(done -> CompletableFuture.<CutPage>failedFuture(thrown))
+                        : CompletableFuture.failedFuture(thrown))
+                .thenCompose(this::readRest)
+                .thenCompose(cut -> {
+                    reportedEnd = cut.counters().end();
+                    return copier.copy(cut).thenCompose(copied -> load(cut, askedMs));
+                });
+    }
+
+    private CompletableFuture<Cut> readRest(CutPage first) {
+        ByteBuf bytes = Unpooled.buffer().writeBytes(first.bytes());
+        return Steps.repeat(
+                        loop,
+                        () -> bytes.writerIndex() >= first.totalBytes()
+                                ? completedFuture(false)
+                                : ask(new ReadCut(first.ticket(), bytes.writerIndex()))
+                                        .thenApply(page ->
+                                                bytes.writeBytes(page.bytes()).writerIndex() < first.totalBytes()))
+                .thenApply(done -> Wire.read(bytes, Cut.class));
+    }
+
+    private CompletableFuture<Done> load(Cut cut, long askedMs) {
+        LongSet listed = LongOpenHashSet.toSet(
+                cut.rows().stream().mapToLong(row -> row.segment().id()));
+        long[] gone = LongStream.concat(
+                        cut.base() == 0 ? pair.segments.closedIds() : Arrays.stream(cut.gone()),
+                        pair.root.view().unclosedSegments().keySet().stream().mapToLong(id -> id))
+                .filter(id -> !listed.contains(id))
+                .toArray();
+        List<Row> differing = cut.rows().stream().filter(pair.segments::differs).toList();
+        byte[] bytes = Wire.toBytes(Cut.class, cut.toLoad(differing, gone));
+        List<Integer> offsets = Stream.iterate(
+                        0, offset -> offset < bytes.length, offset -> offset + CutSource.PAGE_BYTES)
+                .toList();
+        return Steps.forEach(loop, offsets, offset -> {
+                    byte[] piece =
+                            Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + CutSource.PAGE_BYTES));
+                    return leadership.commit(new LoadCut(offset, bytes.length, piece, window, askedMs));
+                })
+                .thenApply(loaded -> new Done());
+    }
+
+    /** After a failure the next question goes to any address, since one of them may now be another cluster's. */
+    private <R> CompletableFuture<R> ask(Request<R> request) {
+        if (primary == null) {
+            List<String> seeds = new ArrayList<>(Stream.concat(pair.partner().addresses().stream(), configured.stream())
+                    .distinct()
+                    .toList());
+            Collections.rotate(seeds, loop.random().nextInt(seeds.size()));
+            primary = new ClientContext(new PartnerLoop(loop), seeds, new Binding(History.NONE));
+        }
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        primary.ask(request, Times.LONG_CALL_NS, Times.RELAYED_CALL_NS, reply::complete, failure -> {
+            disconnect();
+            Steps.failing(reply).accept(failure);
+        });
+        return reply;
+    }
+
+    private void disconnect() {
+        ClientContext open = primary;
+        primary = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.weft.core.standby;
+
+import io.weft.core.timeline.Lineage;
+import io.weft.core.view.Partner;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** What the root's leader of one cluster of a pair asks the other, at any node's {@code FRONT} service. All need the right to follow. */
+final class CutMessages {
+    private CutMessages() {}
+
+    /** Every one of them. */
+    interface OfPartner<R> extends Request<R> {
+        @Override
+        default int release() {
+            return 6;
+        }
+    }
+
+    /** A new standby's first question. */
+    @Tag(0x57DB0020)
+    record AskLineage() implements OfPartner<Lineage> {}
+
+    /**
+     * Confirms one cut and asks for the next. The first one makes the sender the standby. It fails as {@code NOT_FOUND} for one that
+     * has been detached.
+     *
+     * @param standby its fact, with its own addresses
+     * @param handOver whether the primary is to stop ordering first
+     * @param toClose segments that the standby has to copy whole whenever they grow
+     */
+    @Tag(0x57DB0021)
+    record AskCut(
+            Partner standby,
+            History history,
+            Cut.Mark loaded,
+            long nextEpoch,
+            long window,
+            long behindMs,
+            boolean handOver,
+            long[] toClose)
+            implements OfPartner<CutPage> {}
+
+    /** Asks for more of the latest cut. */
+    @Tag(0x57DB0022)
+    record ReadCut(long ticket, int offset) implements OfPartner<CutPage> {}
+
+    @Sized
+    record CutPage(long ticket, int totalBytes, byte[] bytes) {}
+
+    /** A promoted standby tells its old primary, and gives its own addresses. It does nothing to a cluster of another pair. */
+    @Tag(0x57DB0023)
+    record Supersede(long pair, List<String> addresses) implements OfPartner<Done>, Upgrade.Format6 {}
+}

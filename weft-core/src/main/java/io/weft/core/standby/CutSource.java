@@ -1,0 +1,316 @@
+package io.weft.core.standby;
+
+import io.weft.core.catalog.CatalogMessages.RetireSegments;
+import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.host.Host;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Mirror;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.RootState;
+import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.CutPage;
+import io.weft.core.standby.CutMessages.ReadCut;
+import io.weft.core.standby.PairCommands.Confirm;
+import io.weft.core.timeline.LeaderTerms;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
+import io.weft.core.view.Shortage;
+import io.weft.protocol.front.Describe;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Takes a primary's cuts, on its root's leader. Nothing here is replicated, and nothing is kept on a disk for the standby: if a segment
+ * has gone before it was copied, the standby asks for a later cut.
+ *
+ * <p>It remembers what has changed since the last two cuts, so a standby that has one of those gets only that.
+ */
+final class CutSource {
+    static final int PAGE_BYTES = 1 << 20;
+
+    /** Beyond so many changed segments it forgets a cut, and the next one lists everything. */
+    private static final int MOST_CHANGES = 1 << 16;
+
+    private final Host host;
+    private final Pair pair;
+    private final RootState root;
+    private final Loop loop;
+    private final Map<Long, Taken> taken = new LinkedHashMap<>();
+    private long latestTicket;
+    private byte[] latest = {};
+
+    /** When the state was current that the standby last said it has, or when this node took the lead. */
+    private long confirmedNs;
+
+    /** Of a view that shows the hand-over, if there has been one. */
+    private long handedOverVersion;
+
+    private long heardNs;
+    private String problem = "";
+    private boolean hasLoaded = true;
+
+    /** The parts as they were in a cut, and the closed segments that have changed since. */
+    private record Taken(Map<String, byte[]> parts, LongSet changed) {}
+
+    CutSource(Host host, Pair pair, Loop loop) {
+        this.host = host;
+        this.pair = pair;
+        this.root = pair.root;
+        this.loop = loop;
+        pair.segments.observe(this::onChanged);
+    }
+
+    void onLeading() {
+        confirmedNs = loop.nowNs();
+        heardNs = confirmedNs;
+        handedOverVersion = root.view().version();
+        problem = "";
+    }
+
+    /** A snapshot has replaced the state. */
+    void forget() {
+        taken.clear();
+        latest = new byte[0];
+    }
+
+    Pairing describe() {
+        boolean isSilent = loop.nowNs() - heardNs > Times.REQUEST_NS && hasLoaded;
+        return pair.partner()
+                .describe(
+                        hasLoaded ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - confirmedNs) : -1,
+                        isSilent ? "the standby does not ask for cuts" : problem);
+    }
+
+    Lineage onAskLineage(AskLineage ask) {
+        requireCopyable();
+        Partner own = pair.partner();
+        if (own.role().isReadOnly()) {
+            throw invalid("that cluster only serves readers: set follow to its primary, "
+                    + String.join(",", own.addresses()));
+        }
+        return Objects.requireNonNull(root.view().fact(Lineage.class));
+    }
+
+    void onAskCut(Leadership leadership, AskCut ask, Reply<CutPage> reply) {
+        Runnable answer = () -> leadership.barrier(passed -> attempt(ask, reply, () -> {
+            if (!passed) {
+                throw new Refusal(Failure.Code.UNAVAILABLE, "this node does not lead the root");
+            }
+            check(ask);
+            requireServed(ask.standby());
+            if (pair.partner().role() == Role.PRIMARY) {
+                reply.send(take(ask));
+            } else {
+                sendLastCut(ask, reply);
+            }
+        }));
+        attempt(ask, reply, () -> {
+            check(ask);
+            if (ask.toClose().length > 0 && pair.serves(ask.standby())) {
+                leadership.submit(new RetireSegments(ask.toClose()));
+            }
+            if (changesPair(ask)) {
+                leadership.submit(
+                        new Confirm(ask.standby(), ask.window(), ask.handOver()),
+                        done -> {
+                            handedOverVersion = root.view().version();
+                            answer.run();
+                        },
+                        reply::fail);
+            } else {
+                answer.run();
+            }
+        });
+    }
+
+    /** Every node must know of the hand-over first, or one could tell a client an end of the log that the new primary has passed. */
+    private void sendLastCut(AskCut ask, Reply<CutPage> reply) {
+        long version = handedOverVersion;
+        List<String> nodes = root.view().members().values().stream()
+                .filter(Member::up)
+                .map(Member::address)
+                .toList();
+        OneCall.sendToAll(loop, nodes, Service.FRONT, new Describe(), Times.SHORT_CALL_NS, described -> {
+            long knowing = described.values().stream()
+                    .filter(topology -> topology.version() >= version)
+                    .count();
+            if (knowing == nodes.size() && pair.serves(ask.standby())) {
+                reply.send(take(ask));
+            } else {
+                reply.fail(Failure.Code.UNAVAILABLE, "some nodes of the old primary have yet to hear of the switch");
+            }
+        });
+    }
+
+    CutPage onRead(ReadCut read) {
+        if (read.ticket() != latestTicket || read.offset() < 0 || read.offset() >= latest.length) {
+            throw new Refusal(Failure.Code.TRIMMED, "the primary no longer has that cut");
+        }
+        int end = Math.min(latest.length, read.offset() + PAGE_BYTES);
+        return new CutPage(latestTicket, latest.length, Arrays.copyOfRange(latest, read.offset(), end));
+    }
+
+    private void attempt(AskCut ask, Reply<CutPage> reply, Runnable step) {
+        try {
+            step.run();
+        } catch (Refusal refusal) {
+            if (ask.standby().id() == pair.partner().id()) {
+                heardNs = loop.nowNs();
+                problem = refusal.failure().message();
+            }
+            reply.fail(refusal.failure());
+        }
+    }
+
+    private boolean changesPair(AskCut ask) {
+        Partner own = pair.partner();
+        Partner standby = ask.standby();
+        if (own.role() != Role.PRIMARY || !pair.serves(standby)) {
+            return pair.takes(standby);
+        }
+        if (ask.handOver() && !host.hasPartnerCredentials()) {
+            throw invalid("the primary could not follow after a switch: set follow.token.file on its nodes");
+        } else if (ask.handOver() && Shortage.isIn(root.view())) {
+            throw invalid("the primary's disks are full: trim its log before a switch");
+        }
+        return ask.handOver()
+                || standby.ceiling() > own.ceiling()
+                || !standby.addresses().equals(own.addresses());
+    }
+
+    /** The standby may have what this cluster has given up or forgotten, so it is left as it is. */
+    private void check(AskCut ask) {
+        requireCopyable();
+        ClusterView view = root.view();
+        Cut.Mark loaded = ask.loaded();
+        String remedy =
+                ". The standby keeps what it has. Promote it, or detach it and start it again with empty folders";
+        if (ask.window() <= 0
+                || ask.window() > Long.MAX_VALUE >> 16
+                || ask.standby().id() == 0) {
+            throw invalid("the standby's window or its id is out of range");
+        } else if (!ask.history().equals(pair.history())) {
+            throw invalid("the primary has begun the history " + pair.history() + remedy);
+        } else if (pair.serves(ask.standby())
+                && (ask.nextEpoch() > root.nextEpoch()
+                        || loaded.leaderTerm() > view.leaderTerm()
+                        || (loaded.leaderTerm() == view.leaderTerm() && loaded.version() > view.version())
+                        || (loaded.leaderTerm() != 0
+                                && LeaderTerms.in(view).excludes(loaded.leaderTerm(), loaded.version(), false)))) {
+            throw invalid("the primary has been rolled back" + remedy);
+        }
+    }
+
+    private void requireCopyable() {
+        if (root.view().fact(Lineage.class) == null) {
+            throw new Refusal(Failure.Code.UNAVAILABLE, "the primary has not formed yet");
+        } else if (ArchiveBounds.in(root.view()).hasWholeLog()) {
+            throw invalid("a cluster with an object store cannot have a standby");
+        } else if (Rollback.in(root.view()) != null) {
+            throw invalid("the primary has stopped for a rollback: see its `weft status`");
+        }
+    }
+
+    private void requireServed(Partner standby) {
+        Partner own = pair.partner();
+        if (pair.serves(standby)) {
+            return;
+        } else if (own.role().isReadOnly()) {
+            throw new Refusal(Failure.Code.UNAVAILABLE, "the other cluster does not order either");
+        } else if (standby.role() == Role.STARTING && standby.id() != own.id()) {
+            throw invalid("the primary has another standby: run `weft admin detach` on the primary");
+        } else if (standby.id() == own.id() && own.role() == Role.PRIMARY) {
+            throw new Refusal(Failure.Code.FENCED, "the clusters have switched since");
+        }
+        throw new Refusal(Failure.Code.NOT_FOUND, "the standby has been detached");
+    }
+
+    private CutPage take(AskCut ask) {
+        heardNs = loop.nowNs();
+        hasLoaded = ask.behindMs() >= 0;
+        confirmedNs = heardNs - TimeUnit.MILLISECONDS.toNanos(ask.behindMs());
+        problem = "";
+        ClusterView view = root.view();
+        Taken base = taken.get(ask.loaded().ticket());
+        List<Mirror.SavedPart> parts = pair.mirror.saveParts();
+        long[] ids = base == null ? pair.segments.closedIds().toArray() : base.changed.toLongArray();
+        List<Row> rows = Stream.concat(
+                        Arrays.stream(ids).filter(pair.segments::isClosed).mapToObj(pair.segments::closedRow),
+                        pair.segments.unclosedRows())
+                .toList();
+        latestTicket = loop.random().nextLong(1, Long.MAX_VALUE);
+        latest = Wire.toBytes(
+                Cut.class,
+                new Cut(
+                        new Cut.Mark(latestTicket, view.leaderTerm(), view.version()),
+                        base == null ? 0 : ask.loaded().ticket(),
+                        pair.partner().role() == Role.STANDBY,
+                        pair.self(),
+                        pair.mirror.counters(),
+                        Pair.COPIED_FACTS.stream()
+                                .flatMap(type -> Stream.ofNullable(view.facts().get(Wire.tag(type))))
+                                .toList(),
+                        parts.stream()
+                                .filter(part ->
+                                        base == null || !Arrays.equals(part.bytes(), base.parts.get(part.name())))
+                                .toList(),
+                        pair.epochs.cutFrom(ask.nextEpoch()),
+                        pair.segments.saveRules(),
+                        rows,
+                        Arrays.stream(ids)
+                                .filter(id -> !pair.segments.isClosed(id))
+                                .toArray(),
+                        brokersOf(rows)));
+        taken.keySet().retainAll(Set.of(ask.loaded().ticket()));
+        taken.put(
+                latestTicket,
+                new Taken(
+                        parts.stream().collect(Collectors.toMap(Mirror.SavedPart::name, Mirror.SavedPart::bytes)),
+                        new LongLinkedOpenHashSet()));
+        pair.onCut.accept(latestTicket);
+        return onRead(new ReadCut(latestTicket, 0));
+    }
+
+    private List<Cut.Broker> brokersOf(List<Row> rows) {
+        return rows.stream()
+                .flatMapToInt(row -> Arrays.stream(row.nodes()))
+                .distinct()
+                .mapToObj(root.view().members()::get)
+                .filter(member -> member != null && member.up())
+                .map(member -> new Cut.Broker(member.id(), member.address()))
+                .toList();
+    }
+
+    private void onChanged(long segment) {
+        if (!taken.isEmpty()) {
+            taken.values().removeIf(cut -> cut.changed.add(segment) && cut.changed.size() > MOST_CHANGES);
+        }
+    }
+
+    private static Refusal invalid(String why) {
+        return new Refusal(Failure.Code.INVALID, why);
+    }
+}

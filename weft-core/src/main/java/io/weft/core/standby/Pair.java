@@ -1,0 +1,347 @@
+package io.weft.core.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.MirroredSegments;
+import io.weft.core.index.EpochLog;
+import io.weft.core.index.Substitutes;
+import io.weft.core.root.Mirror;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.shard.LostCounts;
+import io.weft.core.standby.CutMessages.Supersede;
+import io.weft.core.standby.PairCommands.BeginFollowing;
+import io.weft.core.standby.PairCommands.Confirm;
+import io.weft.core.standby.PairCommands.EndPair;
+import io.weft.core.standby.PairCommands.ExpectSegments;
+import io.weft.core.standby.PairCommands.LoadCut;
+import io.weft.core.standby.PairCommands.SegmentsArrived;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexPlan;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
+import io.weft.core.view.RequestedTrim;
+import io.weft.core.view.UncheckedArchive;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.Promote;
+import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.net.History;
+import io.weft.protocol.topic.Rebased;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+
+/**
+ * The replicated state of a cluster that is a standby or has one. spec/standby.pml models its roles.
+ *
+ * <p>It keeps true that a standby equals its primary as of one committed entry, that a primary grants no position at or above its
+ * ceiling, and that a standby which can be promoted has stored a ceiling at least as high. A primary stops ordering in the entry
+ * before its last cut, and its standby begins only with that cut.
+ */
+final class Pair {
+    /** The view's facts that are about the log, and not about a cluster's nodes. */
+    static final List<Class<? extends Record>> COPIED_FACTS = List.of(
+            ArchiveBounds.class,
+            GivenUp.class,
+            IndexPlan.class,
+            LostCounts.class,
+            Rebased.class,
+            RequestedTrim.class,
+            Substitutes.class,
+            TopicRegistry.TopicsAdopted.class,
+            UncheckedArchive.class,
+            UnconfirmedLoss.class);
+
+    private static final int MOST_ADDRESSES = 9;
+
+    /** The ceiling rises in steps of this fraction of the window, so that few cuts change the view. */
+    private static final int WINDOW_STEPS = 16;
+
+    final RootState root;
+    final Mirror mirror;
+    final MirroredSegments segments;
+    final EpochLog epochs;
+
+    /** For the simulator: hears the ticket of each cut in the moment in which it is taken or has been loaded. */
+    LongConsumer onCut = ticket -> {};
+
+    /** The archive's segments that have come since the last cut. No floor would ever drop them. */
+    private final LongSortedSet ahead = new LongAVLTreeSet();
+
+    private ByteBuf pieces = Unpooled.buffer();
+    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0);
+
+    /** The last cut, when the standby's leader asked for it, and the time of the primary's last entry in it. */
+    @Sized
+    record Loaded(Cut.Mark mark, long askedMs, long primaryMs) {}
+
+    @Sized
+    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces) {}
+
+    Pair(RootState root, Mirror mirror, MirroredSegments segments, EpochLog epochs) {
+        this.root = root;
+        this.mirror = mirror;
+        this.segments = segments;
+        this.epochs = epochs;
+    }
+
+    void register(Requests requests) {
+        requests.command(Confirm.class, this::confirm);
+        requests.command(Detach.class, command -> detach());
+        requests.command(Supersede.class, this::supersede);
+        requests.command(BeginFollowing.class, this::begin);
+        requests.command(ExpectSegments.class, this::expect);
+        requests.command(SegmentsArrived.class, command -> {
+            requireFollowing();
+            command.arrivals().forEach(segments::arrive);
+            return new Done();
+        });
+        requests.command(LoadCut.class, this::addPiece);
+        requests.command(EndPair.class, this::end);
+        requests.command(Promote.class, this::promote);
+    }
+
+    Partner partner() {
+        return Partner.in(root.view());
+    }
+
+    /** This cluster's fact as its partner is to keep it. */
+    Partner self() {
+        Partner own = partner();
+        List<String> addresses = root.view().members().values().stream()
+                .map(Member::address)
+                .filter(address -> !address.isEmpty())
+                .limit(MOST_ADDRESSES)
+                .toList();
+        return new Partner(own.role(), own.id(), own.switches(), addresses, own.ceiling());
+    }
+
+    Loaded loaded() {
+        return loaded;
+    }
+
+    History history() {
+        return Objects.requireNonNull(root.view().fact(Lineage.class)).history();
+    }
+
+    /** Whether a standby may be given cuts: as this one's partner, or the last one after a hand-over. */
+    boolean serves(Partner standby) {
+        Partner own = partner();
+        return own.id() == standby.id()
+                && (own.role() == Role.PRIMARY
+                        ? own.switches() == standby.switches()
+                        : own.role() == Role.STANDBY && own.switches() == standby.switches() + 1);
+    }
+
+    /** Whether a cluster would become the standby. */
+    boolean takes(Partner standby) {
+        Role role = partner().role();
+        return (role == Role.ALONE || role == Role.PROMOTED)
+                && standby.role() == Role.STARTING
+                && standby.id() != partner().id();
+    }
+
+    /** It refuses unless this is a standby that can be promoted. */
+    PromotionPlan plan(long reportedEnd, Pairing pairing) {
+        requireStandby();
+        return new PromotionPlan(
+                root.end(),
+                loaded.primaryMs,
+                Math.max(root.end(), reportedEnd),
+                partner().ceiling(),
+                pairing);
+    }
+
+    void requireStandby() {
+        String why = switch (partner().role()) {
+            case STANDBY -> "";
+            case STARTING -> "the standby has not finished its first copy: see `weft status`";
+            case DETACHED ->
+                "this standby has been detached, so its primary may have given out any position."
+                        + " Empty its folders, and start it again with follow";
+            case SUPERSEDED ->
+                "this cluster's standby has been promoted, and it cannot fail back with its data. Read what it has,"
+                        + " then empty its folders and start it with follow set to the new primary";
+            case ALONE, PRIMARY, PROMOTED -> "this cluster is no standby: give --server the standby's address";
+        };
+        if (!why.isEmpty()) {
+            throw new Refusal(Failure.Code.INVALID, why);
+        }
+    }
+
+    /** A restored cluster has other positions than its original's standby. */
+    void onRestored() {
+        if (partner().role() != Role.ALONE) {
+            set(partner().as(Role.ALONE));
+        }
+    }
+
+    void save(ByteBuf out) {
+        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces)));
+    }
+
+    void load(ByteBuf in) {
+        SavedPair saved = Wire.read(in, SavedPair.class);
+        loaded = saved.loaded;
+        ahead.clear();
+        ahead.addAll(LongArrayList.wrap(saved.ahead));
+        pieces = Unpooled.buffer().writeBytes(saved.pieces);
+    }
+
+    private Done confirm(Confirm command) {
+        Partner standby = command.standby();
+        Partner own = partner();
+        if (takes(standby)) {
+            set(new Partner(Role.PRIMARY, standby.id(), 0, standby.addresses(), root.end() + command.window()));
+        } else if (own.role() == Role.PRIMARY && serves(standby)) {
+            long ceiling = Math.max(own.ceiling(), standby.ceiling());
+            set(new Partner(Role.PRIMARY, own.id(), own.switches(), standby.addresses(), ceiling));
+            if (command.handOver()) {
+                stopOrdering();
+                set(new Partner(Role.STANDBY, own.id(), own.switches() + 1, standby.addresses(), ceiling));
+                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs());
+            }
+        }
+        return new Done();
+    }
+
+    private void stopOrdering() {
+        mirror.changeSite();
+        segments.closeOwn();
+    }
+
+    private Done detach() {
+        if (partner().role().isReadOnly()) {
+            throw new Refusal(Failure.Code.INVALID, "this cluster is no primary: give --server the primary's address");
+        } else if (partner().role() == Role.ALONE) {
+            throw new Refusal(Failure.Code.NOT_FOUND, "this cluster has no standby");
+        }
+        set(partner().as(Role.ALONE));
+        return new Done();
+    }
+
+    private Done supersede(Supersede command) {
+        Partner own = partner();
+        if (own.id() == command.pair() && (own.role() == Role.PRIMARY || own.role() == Role.STANDBY)) {
+            if (own.role() == Role.PRIMARY) {
+                stopOrdering();
+            }
+            set(new Partner(Role.SUPERSEDED, own.id(), own.switches(), command.addresses(), own.ceiling()));
+        }
+        return new Done();
+    }
+
+    private Done begin(BeginFollowing command) {
+        if (root.view().fact(Lineage.class) == null) {
+            mirror.adoptHistory(command.lineage(), command.era(), command.random());
+            set(new Partner(Role.STARTING, command.random(), 0, command.primary(), 0));
+        }
+        return new Done();
+    }
+
+    private Done expect(ExpectSegments command) {
+        requireFollowing();
+        for (Closed segment : command.segments()) {
+            if (segments.expect(segment)
+                    && segment.kind() == Kind.ARCHIVE
+                    && partner().role() == Role.STANDBY) {
+                ahead.add(segment.id());
+            }
+        }
+        return new Done();
+    }
+
+    private Done addPiece(LoadCut piece) {
+        requireFollowing();
+        if (piece.offset() != 0 && piece.offset() != pieces.writerIndex()) {
+            throw new Refusal(Failure.Code.FENCED, "a piece of the cut is missing");
+        }
+        pieces.writerIndex(piece.offset()).writeBytes(piece.bytes());
+        if (pieces.writerIndex() == piece.totalBytes()) {
+            Cut cut = Wire.read(pieces, Cut.class);
+            pieces = Unpooled.buffer();
+            load(cut, piece.window(), piece.askedMs());
+        }
+        return new Done();
+    }
+
+    private void load(Cut cut, long window, long askedMs) {
+        for (ViewChange.FactSet fact : cut.facts()) {
+            ViewChange.FactSet own = root.view().facts().get(fact.tag());
+            if (own == null || !Arrays.equals(own.value(), fact.value())) {
+                root.change(fact);
+            }
+        }
+        segments.load(cut.rules(), cut.rows(), cut.gone());
+        mirror.load(cut.counters(), cut.parts());
+        epochs.loadCut(cut.epochs());
+        ahead.clear();
+        loaded = new Loaded(cut.mark(), askedMs, cut.counters().wallMs());
+        onCut.accept(cut.mark().ticket());
+        Partner primary = cut.primary();
+        if (cut.isLast()) {
+            set(primary.as(Role.PRIMARY));
+            mirror.changeSite();
+        } else {
+            long ceiling = Math.max(partner().ceiling(), primary.ceiling());
+            boolean rises = root.end() + window - ceiling > window / WINDOW_STEPS;
+            set(new Partner(
+                    Role.STANDBY,
+                    primary.id(),
+                    primary.switches(),
+                    primary.addresses(),
+                    rises ? root.end() + window : ceiling));
+        }
+    }
+
+    private Done end(EndPair command) {
+        Partner own = partner();
+        if (own.id() == command.pair() && (own.role().follows() || own.role() == Role.PROMOTED)) {
+            set(own.as(own.role().follows() ? Role.DETACHED : Role.ALONE));
+        }
+        return new Done();
+    }
+
+    private Done promote(Promote command) {
+        requireStandby();
+        segments.drop(ahead.toLongArray());
+        ahead.clear();
+        pieces = Unpooled.buffer();
+        segments.closeMirrored();
+        set(partner().as(Role.PROMOTED));
+        mirror.changeSite();
+        mirror.branchAt(partner().ceiling(), command.random() & Long.MAX_VALUE);
+        return new Done();
+    }
+
+    private void requireFollowing() {
+        if (!partner().role().follows()) {
+            throw new Refusal(Failure.Code.FENCED, "this cluster no longer follows");
+        }
+    }
+
+    private void set(Partner next) {
+        if (!next.equals(partner())) {
+            root.change(ViewChange.FactSet.of(next));
+        }
+    }
+}

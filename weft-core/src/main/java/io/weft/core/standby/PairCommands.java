@@ -1,0 +1,40 @@
+package io.weft.core.standby;
+
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.MirroredSegments.Arrival;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.view.Partner;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** What a root's leader puts into its own log about its partner. */
+final class PairCommands {
+    private PairCommands() {}
+
+    /** On a primary: takes a standby, raises the ceiling to the one that it has stored, or hands over to it. */
+    @Tag(0x57DB0030)
+    record Confirm(Partner standby, long window, boolean handOver) implements Request<Done>, Upgrade.Format6 {}
+
+    /** The first command of a standby's history. {@code random} names the pair, and the standby's folders. */
+    @Tag(0x57DB0031)
+    record BeginFollowing(Lineage lineage, int era, long random, List<String> primary)
+            implements Request<Done>, Upgrade.Format6 {}
+
+    @Tag(0x57DB0032)
+    record ExpectSegments(List<Closed> segments) implements Request<Done>, Upgrade.Format6 {}
+
+    @Tag(0x57DB0033)
+    record SegmentsArrived(List<Arrival> arrivals) implements Request<Done>, Upgrade.Format6 {}
+
+    /** A piece of a {@link Cut}. The last one loads it. {@code askedMs} is by the standby's clock. */
+    @Tag(0x57DB0034)
+    record LoadCut(int offset, int totalBytes, byte[] bytes, long window, long askedMs)
+            implements Request<Done>, Upgrade.Format6 {}
+
+    /** A standby has heard that it was detached, or a promoted one has told its old primary. */
+    @Tag(0x57DB0035)
+    record EndPair(long pair) implements Request<Done>, Upgrade.Format6 {}
+}

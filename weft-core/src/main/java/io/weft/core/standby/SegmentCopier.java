@@ -1,0 +1,230 @@
+package io.weft.core.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.MirroredSegments;
+import io.weft.core.catalog.MirroredSegments.Arrival;
+import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Steps;
+import io.weft.core.membership.BrokerRoom;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.standby.PairCommands.ExpectSegments;
+import io.weft.core.standby.PairCommands.SegmentsArrived;
+import io.weft.core.view.Member;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.net.Sessions;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Has a standby's brokers copy the segments of a cut. For each, one broker fetches the new bytes from the primary and the others fetch
+ * from that one, so a byte crosses once. The newest go first, since the primary may trim the oldest meanwhile.
+ */
+final class SegmentCopier {
+    private static final int MOST_IN_A_WAVE = 256;
+
+    /** Batches go to so many of a broker's lanes, if it has them. */
+    private static final int LANES = 4;
+
+    /** Of the steps that one wave has under way, for each broker. */
+    private static final int STEPS_A_BROKER = 4;
+
+    /** An order gets the time that its bytes take at this rate. A broker that has stopped is noticed sooner. */
+    private static final long SLOWEST_BYTES_PER_S = 64 << 10;
+
+    private final MirroredSegments segments;
+    private final RootState root;
+    private final Leadership leadership;
+    private final Loop loop;
+    private final Sessions stores;
+    private final Map<Session, Member> asked = new LinkedHashMap<>();
+    private final Set<Member> resting = new HashSet<>();
+    private final LongSet rebuilt = new LongLinkedOpenHashSet();
+    private long bytesLeft;
+
+    SegmentCopier(Pair pair, Leadership leadership) {
+        this.segments = pair.segments;
+        this.root = pair.root;
+        this.leadership = leadership;
+        this.loop = leadership.loop();
+        this.stores = new Sessions(loop, new Routes().onClose((session, cause) -> asked.remove(session)));
+        leadership.onViewChange(this::leaveDeadBrokers);
+        leadership.onEnd(stores::close);
+    }
+
+    long bytesLeft() {
+        return bytesLeft;
+    }
+
+    /** The segments that a broker had to copy whole since the last call, while they are open. */
+    long[] takeRebuilt() {
+        long[] taken = rebuilt.toLongArray();
+        rebuilt.clear();
+        return taken;
+    }
+
+    /** It ends when f+1 brokers have synced all that the cut refers to. */
+    CompletableFuture<Void> copy(Cut cut) {
+        Queue<Row> left = cut.rows().stream()
+                .filter(this::isLacking)
+                .sorted(Comparator.comparingLong(row -> -row.segment().id()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
+        Map<Integer, String> brokers =
+                cut.brokers().stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
+        Function<Row, Source> sources = row -> new Source(
+                cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY,
+                Arrays.stream(row.nodes())
+                        .mapToObj(brokers::get)
+                        .filter(Objects::nonNull)
+                        .toList());
+        return Steps.repeat(loop, () -> left.isEmpty() ? completedFuture(false) : copyWave(nextWave(left), sources));
+    }
+
+    private boolean isLacking(Row row) {
+        long id = row.segment().id();
+        if (segments.isClosed(id)) {
+            return false;
+        }
+        List<Member> live = segments.liveReplicas(id);
+        return missingBytes(row) > 0 || !live.equals(segments.place(id, live, member -> true));
+    }
+
+    private long missingBytes(Row row) {
+        return row.segment().length() - segments.arrivedBytes(row.segment().id());
+    }
+
+    private List<Row> nextWave(Queue<Row> left) {
+        long brokers = root.view().members().values().stream()
+                .filter(member -> member.takes(NodeSettings.Role.BROKER))
+                .count();
+        List<Row> wave = new ArrayList<>();
+        long room = Math.max(1, brokers) * STEPS_A_BROKER * SegmentReceiver.STEP_BYTES;
+        while (room > 0 && wave.size() < MOST_IN_A_WAVE && !left.isEmpty()) {
+            room -= Math.min(SegmentReceiver.STEP_BYTES, missingBytes(left.element()));
+            wave.add(left.remove());
+        }
+        return wave;
+    }
+
+    /** What has arrived is noted even if the rest of the wave fails. */
+    private CompletableFuture<Boolean> copyWave(List<Row> wave, Function<Row, Source> sources) {
+        List<Closed> unknown = wave.stream()
+                .map(Row::segment)
+                .filter(segment -> !root.view().unclosedSegments().containsKey(segment.id()))
+                .toList();
+        List<Arrival> arrivals = new ArrayList<>();
+        long bytes = wave.stream().mapToLong(this::missingBytes).sum();
+        CompletableFuture<?> copied = (unknown.isEmpty()
+                        ? completedFuture(new Done())
+                        : leadership.commit(new ExpectSegments(unknown)))
+                .thenCompose(expected -> Steps.all(wave.stream()
+                        .map(row -> copy(row, sources.apply(row)).thenAccept(arrivals::add))
+                        .toList()));
+        return copied.handle((all, thrown) -> arrivals.isEmpty())
+                .thenCompose(
+                        none -> none ? completedFuture(new Done()) : leadership.commit(new SegmentsArrived(arrivals)))
+                .thenCompose(noted -> copied)
+                .thenApply(all -> {
+                    bytesLeft -= bytes;
+                    return true;
+                });
+    }
+
+    private CompletableFuture<Arrival> copy(Row row, Source primary) {
+        long id = row.segment().id();
+        Predicate<Member> usable = member -> !resting.contains(member);
+        List<Member> replicas = segments.place(
+                id, segments.liveReplicas(id).stream().filter(usable).toList(), usable);
+        if (replicas == null || !leadership.isActive()) {
+            return failedFuture(new Steps.Stopped(
+                    new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are up and have room")));
+        }
+        Source first = new Source(Source.Site.OWN, List.of(replicas.get(0).address()));
+        return order(replicas.get(0), row, primary)
+                .thenCompose(fetched -> Steps.all(replicas.stream()
+                        .skip(1)
+                        .map(other -> order(other, row, first))
+                        .toList()))
+                .thenApply(all -> new Arrival(
+                        row.segment(),
+                        row.isClosed(),
+                        replicas.stream()
+                                .map(member -> new Replica(member.id(), member.incarnation()))
+                                .toList()));
+    }
+
+    private CompletableFuture<Done> order(Member broker, Row row, Source source) {
+        Closed segment = row.segment();
+        int lane = segment.kind() == Kind.BATCHES
+                ? Math.floorMod(segment.id() >> Records.LANE_BITS, LANES)
+                : StoreMessages.SYSTEM_LANE;
+        SegmentReceiver.Receive receive = new SegmentReceiver.Receive(
+                segment, source, broker.incarnation(), root.view().version());
+        return call(broker, lane, receive, segment).exceptionallyCompose(thrown -> {
+            if (Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
+                return failedFuture(thrown);
+            } else if (!row.isClosed()) {
+                rebuilt.add(segment.id());
+            }
+            return call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(receive), segment);
+        });
+    }
+
+    private CompletableFuture<Done> call(Member broker, int lane, Request<Done> order, Closed segment) {
+        CompletableFuture<Done> done = new CompletableFuture<>();
+        Session session = stores.to(new Endpoint(broker.address(), Service.STORE, lane));
+        asked.put(session, broker);
+        long timeoutNs = Times.RECOVERY_NS + TimeUnit.SECONDS.toNanos(segment.length() / SLOWEST_BYTES_PER_S);
+        session.call(order, timeoutNs, done::complete, failure -> {
+            if (BrokerRoom.isFullOrFailed(failure) && resting.add(broker)) {
+                loop.schedule(Times.IDLE_NS, () -> resting.remove(broker));
+            } else if (failure.code() == Failure.Code.UNREACHABLE) {
+                session.close();
+            }
+            Steps.failing(done).accept(new Failure(failure.code(), "node " + broker.id() + ": " + failure.message()));
+        });
+        return done;
+    }
+
+    private void leaveDeadBrokers() {
+        asked.entrySet().stream()
+                .filter(entry -> !root.view()
+                        .isUp(entry.getValue().id(), entry.getValue().incarnation()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(Session::close);
+    }
+}

@@ -1,0 +1,191 @@
+package io.weft.core.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.epoch.Proposal;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.host.Host;
+import io.weft.core.index.EpochLog;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Mirror;
+import io.weft.core.root.Requests;
+import io.weft.core.root.Root;
+import io.weft.core.root.RootPart;
+import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.CutPage;
+import io.weft.core.standby.CutMessages.OfPartner;
+import io.weft.core.standby.CutMessages.ReadCut;
+import io.weft.core.standby.CutMessages.Supersede;
+import io.weft.core.view.Partner;
+import io.weft.core.view.ShardInfo;
+import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.PlanPromotion;
+import io.weft.protocol.admin.StandbyMessages.Promote;
+import io.weft.protocol.admin.StandbyMessages.SwitchRoles;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The root's part for a cluster that is a standby or has one. It wires the {@link Pair} to the leader's work on either side. */
+public final class Standby implements RootPart {
+    private static final String AT_CEILING = "its standby, which is as far behind as follow.window allows."
+            + " Bring it back, or run `weft admin detach`";
+
+    private final Host host;
+    final Pair pair;
+    private final CutSource source;
+    private @Nullable Leadership leadership;
+    private @Nullable CutFollower follower;
+
+    /** The last ceiling for which a slice was refused. It is only for the status. */
+    private long refusedAtCeiling = -1;
+
+    public Standby(Host host, Root root, Catalog catalog, EpochLog epochs) {
+        this.host = host;
+        this.pair = new Pair(root.state(), root.mirror(), catalog.mirrored(), epochs);
+        this.source = new CutSource(host, pair, root.loop());
+    }
+
+    public static void addFrontRoutes(FrontRoutes front) {
+        forPartner(front, AskLineage.class);
+        forPartner(front, AskCut.class);
+        forPartner(front, ReadCut.class);
+        forPartner(front, Supersede.class);
+        front.onRequest(SwitchRoles.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(PlanPromotion.class, FrontRoutes.asAdmin(request -> request));
+        front.forwardAdmin(Promote.class, request -> request);
+        front.forwardAdmin(Detach.class, request -> request);
+    }
+
+    /** Stops a node that is set to follow, in a cluster that did not begin so. It would otherwise take publishes. */
+    public static void checkSettings(Host host, Agent agent, Loop loop) {
+        if (!host.settings().get(ClusterSettings.FOLLOW).isEmpty()) {
+            agent.onJoined(loop, cluster -> {
+                if (Partner.in(cluster.view()).id() == 0) {
+                    host.halt("follow is set, but this cluster began without it, so it is no standby."
+                            + " Remove the setting, or empty the folders of all its nodes and set it on each");
+                }
+            });
+        }
+    }
+
+    private static <R, Q extends OfPartner<R>> void forPartner(FrontRoutes front, Class<Q> type) {
+        front.onRequest(type, (Cluster cluster, Q request, Reply<R> reply) -> {
+            if (!reply.session().connection().principal().mayAll(Principal.Right.FOLLOW)) {
+                reply.fail(
+                        Failure.Code.DENIED,
+                        "a standby needs a token with the right to follow: see `weft tokens create --help`");
+            } else if (!cluster.view().hasFormat(request.release())) {
+                reply.fail(Request.TOO_NEW);
+            } else {
+                cluster.askRoot(request, reply::send, reply::fail);
+            }
+        });
+    }
+
+    @Override
+    public String name() {
+        return Mirror.PARTNER;
+    }
+
+    @Override
+    public void register(Requests requests) {
+        pair.register(requests);
+        requests.query(AskLineage.class, source::onAskLineage);
+        requests.query(ReadCut.class, source::onRead);
+        requests.query(
+                PlanPromotion.class, query -> pair.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
+        requests.query(SwitchRoles.class, this::onSwitch);
+        requests.routes().onRequest(AskCut.class, (AskCut ask, Reply<CutPage> reply) -> {
+            if (leadership == null) {
+                reply.fail(Failure.Code.UNAVAILABLE, "this node does not lead the root");
+            } else {
+                source.onAskCut(leadership, ask, reply);
+            }
+        });
+    }
+
+    private Pairing onSwitch(SwitchRoles request) {
+        if (pair.partner().switches() == request.switches()) {
+            pair.requireStandby();
+            Optional.ofNullable(follower).ifPresent(CutFollower::wantSwitch);
+        }
+        return describe();
+    }
+
+    @Override
+    public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
+        Partner partner = pair.partner();
+        if (partner.role() != Role.PRIMARY || pair.root.end() + slice.messages() <= partner.ceiling()) {
+            return null;
+        }
+        refusedAtCeiling = partner.ceiling();
+        return new Failure(Failure.Code.UNAVAILABLE, "the cluster waits for " + AT_CEILING);
+    }
+
+    @Override
+    public String waitingFor() {
+        Partner partner = pair.partner();
+        if (partner.role() == Role.STARTING) {
+            String problem = describe().problem();
+            return "its first copy of the primary: "
+                    + (problem.isEmpty() && follower != null
+                            ? (follower.bytesLeft() >> 20) + " MiB are left"
+                            : problem);
+        }
+        return partner.role() == Role.PRIMARY && refusedAtCeiling == partner.ceiling() ? AT_CEILING : "";
+    }
+
+    @Override
+    public @Nullable Pairing pairing() {
+        return pair.partner().role() == Role.ALONE ? null : describe();
+    }
+
+    private Pairing describe() {
+        if (pair.partner().role() == Role.PRIMARY) {
+            return source.describe();
+        }
+        return follower == null ? pair.partner().describe(-1, "") : follower.describe();
+    }
+
+    @Override
+    public void onRestored() {
+        pair.onRestored();
+    }
+
+    @Override
+    public void lead(Leadership term) {
+        leadership = term;
+        source.onLeading();
+        Role role = pair.partner().role();
+        if (role.follows() || role == Role.PROMOTED || pair.mirror.awaitsPrimary()) {
+            follower = new CutFollower(host.settings(), pair, term);
+            follower.start();
+        }
+        term.onEnd(() -> {
+            leadership = null;
+            follower = null;
+        });
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        pair.save(out);
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        source.forget();
+        pair.load(in);
+    }
+}

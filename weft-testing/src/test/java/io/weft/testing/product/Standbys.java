@@ -1,0 +1,120 @@
+package io.weft.testing.product;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Weft;
+import io.weft.core.standby.CutWatch;
+import io.weft.core.timeline.Lineage;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+
+/**
+ * Keeps a standby beside the cluster, with faults of its own. {@link CutWatch} compares the two after every cut. A new history must stop
+ * it where it is, and it is then replaced.
+ */
+final class Standbys {
+    private final Stage stage;
+    private final CutWatch cuts;
+    private SimCluster standby;
+    private int sites;
+    private long spell;
+
+    Standbys(Stage stage, CutWatch cuts) {
+        this.stage = stage;
+        this.cuts = cuts;
+    }
+
+    /** It makes its first copy amid whatever comes next. */
+    void start() {
+        standby = stage.cluster.standby("standby" + sites++ + "-", 1).init();
+        standby.onEachRoot(root -> root.inspect(cuts::watch));
+        standby.ids().forEach(standby::start);
+    }
+
+    /** Stages one fault, which ends by itself. */
+    void disturb() {
+        heal();
+        SimMachine machine = stage.pick(standby.machines());
+        String kind = stage.oneOf("kill", "power", "pause", "outage", "cut", "wipe");
+        stage.note("the standby: %s, at %s", kind, machine);
+        switch (kind) {
+            case "kill" -> machine.kill();
+            case "power" -> machine.cutPower();
+            case "pause" -> machine.pause();
+            case "outage" -> standby.machines().forEach(SimMachine::cutPower);
+            case "cut" -> stage.world.network().partition(standby.machines(), stage.cluster.machines());
+            default -> loseCopies(machine);
+        }
+        long own = ++spell;
+        stage.world.after(stage.upTo(ofSeconds(15)), () -> {
+            if (spell == own) {
+                heal();
+            }
+        });
+    }
+
+    /** Only once it is whole, so that no more than f have lost anything. */
+    private void loseCopies(SimMachine machine) {
+        if (standby.awaitStatus("it answers", report -> true).underReplicatedSegments() == 0) {
+            machine.kill();
+            machine.disk().wipe();
+        }
+    }
+
+    /** Call it when the cluster is whole. Runs until the standby has all that the cluster has now. */
+    SimCluster catchUp() {
+        heal();
+        standby.awaitHealthy();
+        long sinceNs = stage.world.nowNs();
+        standby.awaitStatus(
+                "the standby has caught up",
+                report -> report.pairing() != null
+                        && report.pairing().role() == Role.STANDBY
+                        && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
+        assertThat(cuts.compared()).isPositive();
+        return standby;
+    }
+
+    /** Has the two swap their roles, and swap back. */
+    void switchAndReturn() {
+        for (SimCluster next : List.of(catchUp(), stage.cluster)) {
+            stage.note("the operator: switch to %s", next.addresses());
+            Weft weft = next.client("switcher");
+            next.await(weft.admin().standby().switchOver(ofSeconds(50), waiting -> {}));
+            weft.closeAsync();
+            stage.world.run(stage.upTo(ofSeconds(10)));
+        }
+    }
+
+    /** Call it after anything that may have begun a history. */
+    void replaceIfStopped() {
+        heal();
+        Lineage primary =
+                stage.cluster.node(stage.cluster.status().rootLeader()).lineage();
+        if (standby.node(standby.status().rootLeader()).lineage().history().equals(primary.history())) {
+            return;
+        }
+        long end = standby.awaitStatus(
+                        "it has stopped",
+                        report -> report.pairing() != null
+                                && !report.pairing().problem().isEmpty())
+                .end();
+        stage.world.run(ofSeconds(3));
+        assertThat(standby.status().end()).isEqualTo(end);
+        standby.machines().forEach(SimMachine::kill);
+        if (stage.cluster.status().pairing() != null) {
+            stage.cluster.await(stage.admin().standby().detach());
+        }
+        start();
+    }
+
+    private void heal() {
+        spell++;
+        standby.machines().forEach(SimMachine::resume);
+        stage.world.network().join(standby.machines(), stage.cluster.machines());
+        standby.ids().stream().filter(id -> !standby.machine(id).isRunning()).forEach(standby::start);
+    }
+}

@@ -1,0 +1,210 @@
+package io.weft.testing.standby;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Publisher;
+import io.weft.client.Transaction;
+import io.weft.client.Weft;
+import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.kafka.SimFetching;
+import io.weft.testing.sim.SimMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The planned switch, the ceiling and the promotion. */
+class SwitchAndPromotionTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aSwitchUnderLoadLosesAndRepeatsNothingAndCanBeTurnedBack(int seed) {
+        Sites sites = new Sites(seed).start();
+        SimLoad load = new SimLoad(sites.east);
+        String history = sites.east.await(sites.client(sites.east).historyAsync());
+        for (SimCluster next : List.of(sites.west, sites.east)) {
+            sites.world.run(ofSeconds(3));
+            load.takeLongestWait();
+            switchTo(sites, next);
+            long before = load.acknowledged();
+            sites.world.run(ofSeconds(6));
+
+            assertThat(load.takeLongestWait()).isLessThan(ofSeconds(5));
+            assertThat(load.acknowledged()).isGreaterThan(before + 1000);
+            assertThat(next.await(sites.client(next).historyAsync())).isEqualTo(history);
+            sites.awaitCaughtUp(next == sites.west ? sites.east : sites.west);
+        }
+        load.finish();
+        sites.awaitCaughtUp(sites.west);
+
+        assertThat(sites.readAll(sites.west)).hasSize((int) load.acknowledged()).isEqualTo(sites.readAll(sites.east));
+    }
+
+    @Test
+    void anOpenTransactionCommitsAfterASwitch() {
+        Sites sites = new Sites(4).start();
+        Weft weft = sites.client(sites.east);
+        Transaction open = sites.east.await(weft.transactor("pay").openAsync()).begin();
+        open.publish("orders", null, "staged".getBytes(UTF_8));
+        sites.world.run(ofSeconds(1));
+        switchTo(sites, sites.west);
+        open.publish("orders", null, "later".getBytes(UTF_8));
+        sites.east.await(open.commitAsync());
+
+        assertThat(sites.readAll(sites.west).values()).containsExactly("orders staged", "orders later");
+    }
+
+    @Test
+    void aSwitchThatCannotReachThePrimaryFailsAndDoesNotHappenLater() {
+        Sites sites = new Sites(5).start();
+        sites.separate();
+        sites.world.run(ofSeconds(1));
+        assertThatThrownBy(() -> sites.west.await(
+                        sites.client(sites.west).admin().standby().switchOver(ofSeconds(8), now -> {})))
+                .hasMessageContaining("has not taken over");
+        sites.world.run(ofSeconds(3));
+        sites.world.network().heal();
+        sites.awaitCaughtUp(sites.west);
+        sites.world.run(ofSeconds(2));
+
+        assertThat(sites.east.status().pairing().role()).isEqualTo(Role.PRIMARY);
+    }
+
+    /** Odd seeds destroy the primary. With even ones it is only cut off, and goes on with its clients. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7, 8, 9})
+    void aPromotionGivesNoPositionTwiceAndLosesOnlySuffixes(int seed) {
+        Sites sites = new Sites(seed).start();
+        Weft weft = sites.client(sites.east);
+        Publisher named = sites.east.await(weft.publisher().name("till").openAsync());
+        Publisher plain = sites.east.await(weft.publisher().openAsync());
+        long committed = sites.publish(named, "named", 0, 20);
+        sites.east.await(weft.groups().resetAsync("billing", committed));
+        Transaction open = sites.east.await(weft.transactor("pay").openAsync()).begin();
+        open.publish("orders", null, "staged".getBytes(UTF_8));
+        sites.awaitCaughtUp(sites.west);
+        for (int i = 0; i < 100; i++) {
+            sites.publish(named, "named", 20 + 3 * i, 3);
+            sites.publish(plain, "plain", 2 * i, 2);
+            sites.world.run(ofMillis(10));
+            if (i == 80) {
+                sites.separate();
+            }
+        }
+        SortedMap<Long, String> old = sites.readAll(sites.east);
+        List<SimFetching.Seen> oldOffsets = offsets(sites.east, "plain");
+        if (seed % 2 == 1) {
+            sites.east.machines().forEach(SimMachine::cutPower);
+        }
+        sites.world.run(ofSeconds(1));
+
+        PromotionPlan plan =
+                sites.west.await(sites.client(sites.west).admin().standby().planPromotion());
+        long sinceNs = sites.world.nowNs();
+        sites.west.await(sites.client(sites.west).admin().standby().promote());
+        sites.world.run(ofMillis(100));
+        Weft after = sites.client(sites.west);
+        Publisher resumed = sites.west.await(after.publisher().name("till").openAsync());
+        int count = (int) resumed.orderedBefore();
+        assertThat(sites.publish(resumed, "named", count, 1)).isEqualTo(plan.ceiling());
+        assertThat(sites.world.nowNs() - sinceNs).isLessThan(ofSeconds(5).toNanos());
+        sites.publish(sites.west.await(after.publisher().openAsync()), "plain", 1000, 2);
+
+        SortedMap<Long, String> now = sites.readAll(sites.west);
+        assertThat(plan.end()).isBetween(100L, old.lastKey());
+        assertThat(now.headMap(plan.ceiling())).isEqualTo(old.headMap(plan.end()));
+        assertThat(now.values().stream().filter(message -> message.startsWith("named")))
+                .containsExactlyElementsOf(IntStream.rangeClosed(0, count)
+                        .mapToObj(i -> "named " + i)
+                        .toList());
+        assertThat(sites.readTo(
+                        now.lastKey() + 1,
+                        sites.west.await(after.reader().group("billing").openAsync())))
+                .isEqualTo(now.tailMap(committed));
+        assertThat(sites.west.await(after.admin().transactions().list())).isEmpty();
+        List<SimFetching.Seen> offsets = offsets(sites.west, "plain");
+        assertThat(offsets.subList(0, offsets.size() - 2)).isEqualTo(oldOffsets.subList(0, offsets.size() - 2));
+        assertThat(offsets.subList(offsets.size() - 2, offsets.size()))
+                .extracting(SimFetching.Seen::offset)
+                .containsExactly(plan.ceiling(), plan.ceiling() + 1);
+
+        if (seed % 2 == 0) {
+            assertThat(sites.publish(plain, "plain", 200, 5)).isLessThan(plan.ceiling());
+            sites.world.network().heal();
+            sites.awaitRole(sites.east, Role.SUPERSEDED);
+            sites.west.awaitStatus("it has told the old primary", report -> report.pairing() == null);
+            assertThat(sites.readAll(sites.east)).hasSize(old.size() + 5);
+            assertThatThrownBy(() -> sites.east.await(
+                            sites.client(sites.east).publisher().openAsync()))
+                    .hasMessageContainingAll("only serves readers", "w1:7400");
+            assertThatThrownBy(() -> sites.east.await(
+                            sites.client(sites.east).admin().standby().planPromotion()))
+                    .hasMessageContaining("cannot fail back");
+        }
+    }
+
+    @Test
+    void aPrimaryWaitsAtTheCeilingUntilItsStandbyReturnsOrIsDetached() {
+        Sites sites = new Sites(10);
+        sites.west.set("follow.window", "1000");
+        sites.start();
+        Publisher publisher =
+                sites.east.await(sites.client(sites.east).publisher().openAsync());
+        for (int round = 0; round < 2; round++) {
+            sites.world.run(ofSeconds(2));
+            sites.separate();
+            long ceiling = sites.west
+                    .await(sites.client(sites.west).admin().standby().planPromotion())
+                    .ceiling();
+            CompletableFuture<Long> last = null;
+            for (int i = 0; i < 1500; i++) {
+                last = publisher.publish("orders", null, new byte[1]);
+                sites.world.run(ofMillis(i % 10 == 0 ? 10 : 0));
+            }
+            Status.Report waiting = sites.east.awaitStatus(
+                    "it waits", report -> report.waitingFor().contains("follow.window"));
+            assertThat(waiting.end()).isBetween(ceiling - 100, ceiling);
+            if (round == 0) {
+                sites.world.network().heal();
+            } else {
+                sites.east.await(sites.client(sites.east).admin().standby().detach());
+            }
+            assertThat(sites.east.await(last)).isEqualTo(1500 * (round + 1) - 1);
+        }
+    }
+
+    private static void switchTo(Sites sites, SimCluster standby) {
+        Pairing now = standby.await(sites.client(standby).admin().standby().switchOver(ofSeconds(20), waiting -> {}));
+        assertThat(now.role()).isEqualTo(Role.PRIMARY);
+    }
+
+    /** Of the one partition that has the topic's records, as Kafka's consumers get them. */
+    private static List<SimFetching.Seen> offsets(SimCluster cluster, String topic) {
+        SimFetching.Connection connection =
+                new SimFetching(cluster, 1).expectGaps().connect();
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<SimFetching.Seen> seen = new ArrayList<>();
+        for (int empty = 0; empty < 10; ) {
+            long offset = seen.isEmpty() ? 0 : seen.get(seen.size() - 1).offset() + 1;
+            List<SimFetching.Seen> next = cluster.await(connection.fetch(Map.of(partition, offset), 64 << 10, 100))
+                    .get(0)
+                    .records();
+            empty = seen.addAll(next) ? 0 : empty + 1;
+        }
+        return seen;
+    }
+}
