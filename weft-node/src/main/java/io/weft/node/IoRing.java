@@ -112,6 +112,7 @@ final class IoRing implements EpollIoHandle {
                     .syncUninterruptibly()
                     .getNow()
                     .submit(EpollIoOps.EPOLLIN);
+            loop.pollInLongTurns(ring::takeCompletions);
             OF_THREAD.set(ring);
         }
         return ring;
@@ -143,6 +144,10 @@ final class IoRing implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+        takeCompletions();
+    }
+
+    private void takeCompletions() {
         for (int tail = (int) INT.getAcquire(rings, cqTail); completed != tail; ) {
             int at = cqes + (completed & (CQ_ENTRIES - 1)) * CQE_BYTES;
             IntConsumer onResult = inFlight.remove(rings.getLong(at));

@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 /** Makes a node's {@link MemoryBudget} from its roles, and shrinks the default sizes of its caches and rings to fit. */
 final class NodeMemory {
     private static final int SLOT_BYTES = 208;
+    private static final int MOST_LANES_FOR_CROWDS = 2;
 
     private final Settings settings;
     private final MemoryBudget budget;
@@ -58,6 +59,20 @@ final class NodeMemory {
             }
         }
         return new Settings(values);
+    }
+
+    /** Each takes two cores, and lanes beyond the usual ones get only the memory that those leave. */
+    int mostLanes(int cores) {
+        Settings fitted = fittedSettings();
+        int lanes = settings.get(NodeSettings.LANES);
+        if (!has(MemoryUse.RINGS)) {
+            return lanes;
+        }
+        long fitting = Math.min(
+                budget.share(MemoryUse.RINGS).limitBytes() / fitted.get(BrokerSettings.RING_BYTES),
+                budget.share(MemoryUse.PARKED).limitBytes() / SLOT_BYTES / fitted.get(BrokerSettings.PARKED_SLOTS));
+        int wanted = Math.min(cores / 2, Math.min(NodeSettings.MAX_LANES, lanes + MOST_LANES_FOR_CROWDS));
+        return (int) Math.max(lanes, Math.min(fitting, wanted));
     }
 
     /** A use that a setting sizes keeps within it by itself, and has no count here. */

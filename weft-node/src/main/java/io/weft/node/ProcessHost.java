@@ -47,6 +47,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final Accounts accounts = new Accounts();
     private final HungLoops hungLoops = new HungLoops();
     private final MemoryBudget memory;
+    private final int mostLanes;
     private final ConnectionLimit clients;
     private final Transport transport;
     private final @Nullable S3Bucket bucket;
@@ -60,6 +61,7 @@ public final class ProcessHost implements Host, AutoCloseable {
         Settings settings = sizes.fittedSettings();
         configuration = new Configuration(settings, given.folder());
         memory = sizes.budget();
+        mostLanes = sizes.mostLanes(Runtime.getRuntime().availableProcessors());
         String url = settings.get(StoreSettings.ARCHIVE_URL);
         bucket = url.isEmpty() ? null : new S3Bucket(url, settings.get(StoreSettings.ARCHIVE_ENDPOINT));
         clients = new ConnectionLimit(
@@ -110,6 +112,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public MemoryBudget memory() {
         return memory;
+    }
+
+    @Override
+    public int mostLanes() {
+        return mostLanes;
     }
 
     ConnectionLimit clients() {

@@ -73,6 +73,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Run at each in turn, in one warm process. They come before a search.")
     private List<String> rates = new ArrayList<>();
 
+    @Option(
+            names = "--client-threads",
+            paramLabel = "N",
+            description = "Of the publishers' client. Default: by the load.")
+    private int publishingThreads;
+
     @Option(names = "--search", description = "Find the highest rate within --p99, starting from --rate if given.")
     private boolean search;
 
@@ -156,7 +162,9 @@ public final class BenchCommand implements Callable<Integer> {
         int clients = workload.get(Workload.READER_CLIENTS);
         int readThreads = Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4);
         List<Weft> reading = new ArrayList<>();
-        try (Weft publishing = connect(publishThreads(workload, cores))) {
+        try (Weft publishing = publishingThreads > 0
+                ? server.builder().threads(publishingThreads).connect()
+                : connect(publishThreads(workload, cores))) {
             while (reading.size() < clients) {
                 reading.add(
                         clients == 1

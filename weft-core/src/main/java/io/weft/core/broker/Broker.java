@@ -49,13 +49,14 @@ public final class Broker {
         List<Host.Lane> lanes = new ArrayList<>();
         List<BrokerLane> started = new CopyOnWriteArrayList<>();
         BodyCheck bodies = new BodyCheck(host);
-        for (int i = 0; i < loops.size(); i++) {
+        LaneChoice choice = new LaneChoice(loops.size(), host.mostLanes());
+        for (int i = 0; i < host.mostLanes(); i++) {
             int number = i;
-            Loop loop = loops.get(number);
+            Loop loop = number < loops.size() ? loops.get(number) : host.newLoop("lane-" + number);
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
-            agent.onJoined(loop, cluster -> {
-                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
+            choice.add(() -> agent.onJoined(loop, cluster -> {
+                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies, choice);
                 started.add(lane);
                 boolean[] isReadOnly = {Partner.isReadOnly(cluster.view())};
                 cluster.onChange(() -> isReadOnly[0] = Partner.isReadOnly(cluster.view()));
@@ -71,10 +72,11 @@ public final class Broker {
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true))
                         .onClose((session, cause) -> lane.onClose(session));
-            });
+                choice.onOpen(number);
+            }));
         }
         // Each loop gets its task above before any connection, since one thread gives it both.
-        agent.onJoined(() -> host.serve(Service.BROKER, lanes));
+        agent.onJoined(() -> host.serve(Service.BROKER, lanes, choice::choose));
         front.onRequest(AskDrained.class, (Cluster cluster, AskDrained ask, Reply<Drained> reply) -> {
             if (FrontRoutes.isAdmin(reply)) {
                 checkDrained(cluster.loop(), started, ask, reply);

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /**
  * One lane of a broker. A batch's path reads from the top down: it is checked and admitted, stored on f+1 nodes, described
@@ -70,16 +71,18 @@ final class BrokerLane {
     private final DigestWriter digests = new DigestWriter();
     private final Records checksums = new Records();
     private final Function<Session, LaneClient> newClient;
+    private final IntConsumer countClient;
     private final Runnable tick = this::onTick;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
     private Map<Integer, Member> members = Map.of();
     private int brokersDigest;
 
-    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, BodyCheck bodies) {
+    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, BodyCheck bodies, LaneChoice choice) {
         Settings settings = host.settings();
         this.cluster = cluster;
         this.bodies = bodies;
+        this.countClient = sign -> choice.count(number, sign);
         this.loop = cluster.loop();
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
@@ -105,12 +108,20 @@ final class BrokerLane {
             public boolean awaitsOrder(long segment) {
                 return ring.refersTo(segment);
             }
+
+            @Override
+            public double roomShare() {
+                return choice.roomShare();
+            }
         });
         this.shards = new ShardLinks(cluster, ring, this::onAnswer);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
         this.admission = new Admission(cluster, host, ring, writer, metrics, this::onRest, this::onRegistered);
         this.keys = new KeyCheck(admission);
-        this.newClient = session -> new LaneClient(loop, session, this::writeReportsHeader, admission.pool);
+        this.newClient = session -> {
+            countClient.accept(1);
+            return new LaneClient(loop, session, this::writeReportsHeader, admission.pool);
+        };
         cluster.onChange(this::onView);
         onView();
     }
@@ -142,6 +153,7 @@ final class BrokerLane {
 
     void onClose(Session session) {
         admission.onClosed(session.attachment(newClient));
+        countClient.accept(-1);
     }
 
     void onBatches(Session session, ByteBuf frame) {

@@ -36,6 +36,9 @@ final class LogFile {
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
 
+    /** Taking an image holds up the root. So a log grows until its appends are this many times its image. */
+    private static final int APPENDED_FOR_AN_IMAGE = 6;
+
     /**
      * What a folder held. A damaged log gives the part before the damage, if that is an image at all.
      *
@@ -97,6 +100,7 @@ final class LogFile {
     private volatile long end;
     private volatile long size;
     private volatile long fillBytes;
+    private volatile boolean isCramped;
     private boolean isResumed;
 
     /** Writes an image to the spare, with no room after it. {@link #publish} follows. */
@@ -249,7 +253,9 @@ final class LogFile {
 
     /** Appends may go on meanwhile. */
     void growHeadroom() throws IOException {
-        long grown = lacksHeadroom() ? grow(file, stepAfter(end + HEADROOM_BYTES)) : size;
+        long wanted = lacksHeadroom() ? stepAfter(end + HEADROOM_BYTES) : size;
+        long grown = wanted > size ? grow(file, wanted) : size;
+        isCramped = grown < wanted;
         if (grown > size) {
             file.sync();
             size = grown;
@@ -265,9 +271,11 @@ final class LogFile {
         return size;
     }
 
-    /** Whether it has too much fill, or it cannot grow and appends have used half of the room that the image left. */
+    /** Whether it has too much fill, or appends have used half of the room that the image left, and it cannot or need not grow. */
     boolean isSpent() {
-        return fillBytes >= mostFillBytes || size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
+        long appended = end - imageEnd;
+        boolean grows = appended < APPENDED_FOR_AN_IMAGE * imageEnd && !isCramped && size - end >= HEADROOM_BYTES / 4;
+        return fillBytes >= mostFillBytes || (size - end < Math.min(HEADROOM_BYTES, appended) && !grows);
     }
 
     /** Lengthens the spare towards this log's size, and returns its own. No image may be on its way. */

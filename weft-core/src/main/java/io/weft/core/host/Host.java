@@ -27,6 +27,11 @@ public interface Host {
     /** How many files and sockets the process may have open. */
     long fileDescriptors();
 
+    /** How many lanes a broker has the cores and the memory for, should a crowd of publishers connect. */
+    default int mostLanes() {
+        return settings().get(NodeSettings.LANES);
+    }
+
     MeterRegistry metrics();
 
     /** Starts a thread. A loop that serves no connections may block on the disk. */

@@ -4,14 +4,12 @@ import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
-import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.FrameType;
@@ -58,7 +56,6 @@ public final class SegmentWriter {
     /** A hedge that lost is paid for this many times more. Hedges lose where everything queues, and there they do harm. */
     private static final int LOST_HEDGE_FINE = 15;
 
-    private static final long MAX_SYSTEM_SEGMENT_BYTES = 32 << 20;
     private static final long REVIEW_NS = 200_000_000;
 
     private final Cluster cluster;
@@ -80,8 +77,7 @@ public final class SegmentWriter {
     private final Counter wonBytes;
     private final BackgroundBudget.Signal delays;
     private final Records records = new Records();
-    private final SettingsInForce.Follower retention;
-    private int chunkBytes;
+    private final SegmentLimits limits;
 
     /** Every chunk that has not been reported, oldest first. */
     private final ArrayDeque<AppendChunk> backlog = new ArrayDeque<>();
@@ -111,6 +107,11 @@ public final class SegmentWriter {
         default boolean awaitsOrder(long segment) {
             return false;
         }
+
+        /** Its part of one lane's room for open segments. */
+        default double roomShare() {
+            return 1;
+        }
     }
 
     /** A writer of batches registers its segments at once, and any other at its first append. */
@@ -138,13 +139,8 @@ public final class SegmentWriter {
         int faults = settings.get(NodeSettings.FAULTS);
         this.peers = new Peers(cluster, host.metrics(), routes, kind, segmentLane, faults);
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
-        this.retention = new SettingsInForce.Follower(settings, inForce -> {
-            int segmentBytes = segmentBytes(inForce, kind);
-            segments.setLimits(segmentBytes, StoreSettings.mostOpenBytes(inForce));
-            chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
-            lifetime.follow(segmentBytes, inForce.get(StoreSettings.RETENTION_TIME));
-        });
-        retention.onView(cluster.view());
+        this.limits = new SegmentLimits(settings, kind, segments, lifetime);
+        limits.follow(cluster.view(), listener.roomShare());
         this.syncLatency = new SyncLatency(segments.all, peers);
         this.check = () -> {
             checking = false;
@@ -156,8 +152,7 @@ public final class SegmentWriter {
     }
 
     public static int segmentBytes(Settings settings, Kind kind) {
-        long most = kind == Kind.BATCHES ? StoreSettings.mostSegmentBytes(settings) : MAX_SYSTEM_SEGMENT_BYTES;
-        return (int) Math.min(settings.get(StoreSettings.SEGMENT_BYTES), Math.max(256, most));
+        return SegmentLimits.segmentBytes(settings, kind, 1);
     }
 
     /** Copies a payload, whose CRC-32C the caller has computed or checked. The token comes back to the listener. */
@@ -239,12 +234,16 @@ public final class SegmentWriter {
         }
     }
 
+    private int chunkBytes() {
+        return Math.min(MAX_CHUNK_BYTES, limits.segmentBytes() / 2);
+    }
+
     private AppendChunk chunkWithRoom(int recordBytes) {
         if (filling != null && filling.bytes.writableBytes() >= recordBytes) {
             return filling;
         }
         AppendChunk chunk = idleChunks.isEmpty() ? new AppendChunk() : idleChunks.removeLast();
-        int expectedBytes = (int) Math.min(chunkBytes, 2 * Math.max(usualBytes, gatheredBytes));
+        int expectedBytes = (int) Math.min(chunkBytes(), 2 * Math.max(usualBytes, gatheredBytes));
         chunk.bytes = loop.allocator().directBuffer(Math.max(recordBytes, expectedBytes));
         backlog.add(chunk);
         unsent.add(chunk);
@@ -281,7 +280,7 @@ public final class SegmentWriter {
     }
 
     private void send(long nowNs) {
-        usualBytes += ((int) Math.min(gatheredBytes, chunkBytes) - usualBytes) / 4;
+        usualBytes += ((int) Math.min(gatheredBytes, chunkBytes()) - usualBytes) / 4;
         gatheredBytes = 0;
         while (!unsent.isEmpty()) {
             OpenSegment segment = segments.placeFor(unsent.getFirst(), nowNs);
@@ -490,7 +489,7 @@ public final class SegmentWriter {
 
     private void review() {
         long nowNs = loop.nowNs();
-        retention.onView(cluster.view());
+        limits.follow(cluster.view(), listener.roomShare());
         peers.review(nowNs, segments::uses);
         delays.setPressed(batches && peers.isPressed(), nowNs);
         segments.finish(segment -> lifetime.ends(segment, nowNs));

@@ -88,6 +88,11 @@ public final class SimHost implements Host {
     }
 
     @Override
+    public int mostLanes() {
+        return Host.super.mostLanes() + machine.lanesForCrowds();
+    }
+
+    @Override
     public MeterRegistry metrics() {
         return metrics;
     }

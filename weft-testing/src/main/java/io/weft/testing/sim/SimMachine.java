@@ -29,6 +29,7 @@ public final class SimMachine {
     private boolean powered = true;
     private boolean mayHalt;
     private long fileDescriptors = Long.MAX_VALUE;
+    private int lanesForCrowds;
     private long clockStepMs;
     private long runningNs = 1;
     private long periodNs = 1;
@@ -154,6 +155,15 @@ public final class SimMachine {
 
     long fileDescriptors() {
         return fileDescriptors;
+    }
+
+    /** Gives its next process the cores for so many lanes beyond its setting. */
+    public void setLanesForCrowds(int lanes) {
+        lanesForCrowds = lanes;
+    }
+
+    int lanesForCrowds() {
+        return lanesForCrowds;
     }
 
     Map<MemoryUse, Long> memoryLimits() {

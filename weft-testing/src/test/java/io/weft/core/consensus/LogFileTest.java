@@ -11,6 +11,7 @@ import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,25 @@ class LogFileTest {
 
         assertThat(synced).isGreaterThan(1000);
         assertThat(file.size()).isBetween(8L << 20, 9L << 20);
+    }
+
+    @Test
+    void aLargeImageIsNotTakenAgainForAFewTimesItsSizeOfAppends() throws IOException {
+        Image first = Image.first(List.of("n1:1"));
+        List<Change.Piece> state = Collections.nCopies(48, new Change.Piece(new byte[64 << 10]));
+        Image large = new Image(first.term(), first.base(), state, List.of());
+        LogFile file = new LogFile(folder, new LogGrowth(() -> 0), CLUSTER, 1, large, 2L * LogFile.HEADROOM_BYTES);
+        file.publish(List.of());
+        int entryBytes = 128 << 10;
+
+        while (!file.isSpent()) {
+            file.growHeadroom();
+            int before = synced;
+            loop.execute(() -> file.append(loop, entry(entryBytes), true, failure -> synced++));
+            world.runUntil("the append", Duration.ofSeconds(1), () -> synced > before);
+        }
+
+        assertThat((long) synced * entryBytes).isBetween(16L << 20, 20L << 20);
     }
 
     @Test

@@ -261,6 +261,9 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         SocketConnection accepted =
                 new SocketConnection(target.loop(), channel, String.valueOf(channel.remoteAddress()), principal);
         connection = accepted;
+        if (service == Service.BROKER) {
+            target.loop().interludes().moveToCrowd(channel);
+        }
         if (client) {
             accepted.chargeTo(listener.options().memory());
         }

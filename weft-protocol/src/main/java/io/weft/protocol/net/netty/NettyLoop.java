@@ -49,6 +49,7 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Slab slab = new Slab();
+    private final Interludes interludes = new Interludes(this::finishWork);
     private volatile @Nullable Runnable onLent;
     private boolean endingTurn;
     private boolean stopping;
@@ -207,6 +208,16 @@ public final class NettyLoop implements Loop {
         return transport;
     }
 
+    Interludes interludes() {
+        return interludes;
+    }
+
+    /** For input that is no socket's, and should not wait for a turn that a crowd makes long. See {@link Interludes}. */
+    public void pollInLongTurns(Runnable poll) {
+        requireCurrent();
+        interludes.add(poll);
+    }
+
     Slab slab() {
         return slab;
     }
@@ -268,7 +279,12 @@ public final class NettyLoop implements Loop {
     }
 
     private void turn() {
+        interludes.onTurn();
         io.serve(0, SocketLoop.FOR_EVER);
+        finishWork();
+    }
+
+    private void finishWork() {
         long endNs = nowNs() + SHARE_OF_TURN_NS;
         for (int left = TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && nowNs() - endNs < 0; left--) {
             onLent = null;

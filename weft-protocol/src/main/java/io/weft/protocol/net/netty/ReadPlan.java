@@ -23,6 +23,11 @@ final class ReadPlan implements RecvByteBufAllocator, RecvByteBufAllocator.Exten
         this.targets = targets;
     }
 
+    /** Whether the last run of reads found any. */
+    boolean broughtBytes() {
+        return turnBytes > 0;
+    }
+
     @Override
     public ExtendedHandle newHandle() {
         return this;

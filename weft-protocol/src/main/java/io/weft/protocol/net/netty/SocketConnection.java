@@ -60,6 +60,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.channel = channel;
         this.peer = peer;
         this.principal = principal;
+        loop.interludes().add(channel);
         reader = new FrameReader(loop.slab(), this);
         writer = new SocketWriter(loop, channel);
         TlsHandler handler = channel.pipeline().get(TlsHandler.class);
@@ -397,7 +398,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** With TLS, a read may bring only a part of a record, and so nothing of the frame yet. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (reader.arrivedBytes() > 0 || (tls && !framed)) {
+        ReadPlan reads = channel.config().getRecvByteBufAllocator();
+        if (reads.broughtBytes() && (reader.arrivedBytes() > 0 || (tls && !framed))) {
             tellArriving();
         }
         framed = false;
