@@ -44,3 +44,8 @@ Written before the run. The simulator has no cost for packets, and no machines w
 
 1. With those changes, does the sixth of Kestrel reach 80% of its links, and bear the failures?
 2. On nine brokers in three zones with TLS: what do a lost zone and a rolling upgrade from 0.5 cost, how many bytes cross zones, and what is carried of 1.5 times the links?
+
+## Third question
+
+Written before the run. Beyond its knee, a broker sent clients 4.3 packets with data for each batch, against 1.8 below it, and carried only 58% of the links. Packets cost nothing in the simulator and little on loopback.
+Is the asking for credit what lowers the peak? Eight brokers, with and without connections of the publishers' own, and with two ways to ask less.
