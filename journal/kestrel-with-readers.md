@@ -45,7 +45,43 @@ Written before the run. The simulator has no cost for packets, and no machines w
 1. With those changes, does the sixth of Kestrel reach 80% of its links, and bear the failures?
 2. On nine brokers in three zones with TLS: what do a lost zone and a rolling upgrade from 0.5 cost, how many bytes cross zones, and what is carried of 1.5 times the links?
 
+Both used c8b1dc8b, or a commit next to it. These brokers lost less of their processors, so the first question's figures are not comparable.
+
+| The sixth, on links that allow 747,000/s | Carried | Ack p50 / p99, ms | Delivery p99 | Relays' bytes in for each one published | Relays' MB/s out, median and most |
+| --- | --- | --- | --- | --- | --- |
+| 250,000/s | All | 34 / 87 | 90 | 1.0 | 93, 104 |
+| 400,000 | All | 47 / 107 | 122 | 0.9 | 149, 184 |
+| 500,000 | 431,000 | 321 / 14,770 | 14,664 | 0.7 | 160, 197 |
+
+Each byte is now gathered once, and the one starved relay was left with a third of the others' load. The figure falls below 1 because it leaves out connections that closed. The brokers set the limit, at 58% of their links.
+
+| Three zones with TLS, on links that allow 760,000/s | Carried | Ack p50 / p99, ms | Bytes across zones |
+| --- | --- | --- | --- |
+| 300,000/s | All | 40 / 110 | 2.07 |
+| 450,000 | All | 49 / 277 | 2.16 |
+| 600,000 | All | 59 / 212 | 2.17 |
+| 1,200,000 | 672,000, or 88% | 5,259 / 28,475 | 2.84 |
+| 400,000, and one zone's servers are paused for good | 351,000 | 327 / 24,674 | 2.42 |
+| 400,000, with a rolling upgrade from 0.5, a node each 8 s | All | 73 / 17,138 | |
+
+No run had a violation. **The last two failed,** and say little about stalls, because the load did not fit. Every zone stores a copy of everything, so the weakest zone bounds the cluster, and not the sum of the links.
+That zone's brokers had 107, 186 and 223 MB/s, against 410 that it had to take in, and some clients were 3 s behind before the fault. In the upgrade, restarting that zone's best broker cost 25 s, and its disk of 8 GiB later filled, with 3 GiB of retention.
+The five voters' restarts cost 317 to 553 ms. In the overload, 6,400 messages timed out and 1.4 M had no outcome yet when the run ended after a wait of 10 s. Clients of the strongest zone had a p99 as low as 0.6 s, and others 28 s.
+
 ## Third question
 
 Written before the run. Beyond its knee, a broker sent clients 4.3 packets with data for each batch, against 1.8 below it, and carried only 58% of the links. Packets cost nothing in the simulator and little on loopback.
 Is the asking for credit what lowers the peak? Eight brokers, with and without connections of the publishers' own, and with two ways to ask less.
+
+**No gain could be shown.** Each row is one run at 550,000/s, in this order, on links that allow 620,000. [The patch](alternatives/ask-less-for-credit.patch) has both changes.
+
+| Connections | Carried | Data packets to clients, for each batch | Stolen from the median broker |
+| --- | --- | --- | --- |
+| Shared | 494,000 | 2.7 | 17% |
+| Their own | 387,000 | 6.2 | 23% |
+| Their own. Quiet ones keep credit for one batch | 466,000 | 4.6 | 7% |
+| Their own. A second broker is asked later | 316,000 | 6.4 | 35% |
+| Their own, with both | 329,000 | 5.6 | 38% |
+| Their own, again | 461,000 | 5.3 | 19% |
+
+What is carried follows what is stolen, and not the variant. Own connections do double the packets in an overload, and neither change takes much of that away.
