@@ -103,6 +103,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is an open safe to repeat?](identity-leases.md) | The shard stores its nonce, and the expiry that it promised |
 | [How does silence count when a shard moves?](idle-marks.md) | Each owner records it for those that it has never heard from |
 | [How do publishers and members live behind HTTP?](http-groups-and-publishers.md) | A session is the shard's identity, so no node keeps it. A member is a Java reader in the node that streams to it |
+| [How thin can a client for Python or Node.js be?](thin-clients.md) | It speaks HTTP, and stays with one node. The node sends a member a second's work |
 | [How do HTTP's users share a full cluster?](http-users-shares.md) | Each has the same window of batches under way |
 
 ## Speed

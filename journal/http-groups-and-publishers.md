@@ -45,7 +45,7 @@ A heartbeat line on a plain `follow` would break each program that takes every l
 
 ## Runs
 
-`bench/http-dispatch` has one Python publisher of single messages of 200 bytes to two topics, in batches of 500 through three nodes with f = 1, and a group of three that reads them.
+A script that [the clients](thin-clients.md) have since replaced had one Python publisher of single messages of 200 bytes to two topics, in batches of 500 through three nodes with f = 1, and a group of three that reads them.
 With all seven processes on four cores of a busy machine, it got 60,000 messages a second, with a p50 of 65 ms and a p99 of 192 ms for 16 batches in flight. Each message was in its place, and came once.
 
 A member's machine that fails closes no connection. `TCP_USER_TIMEOUT` would also end a slow reader whose window is shut, so the node asks the kernel whether its heartbeats go unanswered.

@@ -19,6 +19,7 @@ export class Commits {
   /** A receipt from after a loss of keys is stored, but only for the other keys. */
   #lostUntil = 0;
   #isStoring = false;
+  #asksForMore = false;
 
   constructor(route: Route, group: string, onFailure: (error: WeftError) => void) {
     this.#route = route;
@@ -51,6 +52,13 @@ export class Commits {
     else this.#want(number, receipt);
   }
 
+  /** A program that commits in bulk may need more than the node thinks. */
+  onStarved(): void {
+    if (this.#committed === this.#lastMessage) return;
+    this.#asksForMore = true;
+    this.#want(this.#wanted, this.#wantedReceipt);
+  }
+
   async flush(): Promise<void> {
     const number = this.#committed;
     while (this.#answered < number && !this.#route.signal.aborted) await this.#answer.wait();
@@ -74,10 +82,12 @@ export class Commits {
   }
 
   async #store(): Promise<void> {
-    while (this.#wanted > this.#answered) {
+    while (this.#wanted > this.#answered || this.#asksForMore) {
       const number = this.#wanted;
+      const body = JSON.stringify({ receipt: this.#wantedReceipt, more: this.#asksForMore });
+      this.#asksForMore = false;
       try {
-        await this.#route.post(this.#path, JSON.stringify({ receipt: this.#wantedReceipt }));
+        await this.#route.post(this.#path, body);
         this.#stored = number;
       } catch (thrown) {
         const error = asWeftError(thrown);

@@ -10,7 +10,7 @@ export class WeftError extends Error {
     readonly code: string,
     message: string,
     public certain = true,
-    readonly details: { position?: number; from?: string } = {},
+    readonly details: { position?: number; from?: string; certain?: boolean } = {},
   ) {
     super(message);
   }

@@ -17,7 +17,7 @@ export interface MemberOptions {
   start?: string | number;
   /** What `weft groups describe` calls it. */
   name?: string;
-  /** It gets no more messages than this beyond its last commit. 2,000 by default. */
+  /** It gets no more messages than this beyond its last commit, 2,000 by default, and within that about a second's work. */
   maxUncommitted?: number;
   /** Sets each message's `earlierDeliveries`. */
   countDeliveries?: boolean;
@@ -33,7 +33,7 @@ export interface MemberOptions {
   onLoss?(loss: Loss): unknown;
 }
 
-type Notice = { notice?: string; slots?: number[]; from: number; to: number; message: string };
+type Notice = { notice?: string; slots?: number[]; from: number; to: number; certain: boolean; message: string };
 type Line = (MessageLine | Notice) & { receipt: string };
 type Entry = { line: Line; size: number };
 
@@ -178,6 +178,7 @@ export class Member implements AsyncIterable<Message> {
           await retries.after(error);
           await this.#join(retries);
         } else {
+          commits.onStarved();
           await news.wait();
         }
       }
@@ -202,6 +203,7 @@ export class Member implements AsyncIterable<Message> {
       poll_timeout_ms: options.pollTimeoutMs,
       accept_loss: options.onLoss !== undefined,
       follow: true,
+      paced: true,
       terse: true,
     });
     for (;;) {
@@ -214,7 +216,7 @@ export class Member implements AsyncIterable<Message> {
     }
   }
 
-  async #onNotice({ notice, slots = [], from, to, message }: Notice): Promise<void> {
+  async #onNotice({ notice, slots = [], from, to, certain, message }: Notice): Promise<void> {
     if (notice === "assigned") {
       for (const slot of slots) this.#slots.add(slot);
       await this.#options.onAssigned?.(slots);
@@ -225,7 +227,7 @@ export class Member implements AsyncIterable<Message> {
       await this.#lose(slots);
     } else if (notice === "trimmed") {
       if (!this.#options.onLoss) throw new WeftError("trimmed", message);
-      await this.#options.onLoss({ start: from, end: to, message });
+      await this.#options.onLoss({ start: from, end: to, certain, message });
     }
   }
 

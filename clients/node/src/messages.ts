@@ -27,6 +27,8 @@ export interface Message {
 export interface Loss {
   start: number;
   end: number;
+  /** If false, the reader may have lost nothing that it wants. */
+  certain: boolean;
   message: string;
 }
 

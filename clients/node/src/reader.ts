@@ -112,10 +112,15 @@ export class Reader implements AsyncIterable<Message> {
   }
 
   async #recover(error: WeftError, retries: Retries): Promise<void> {
-    const { from: kept } = error.details;
+    const { from: kept, certain = true } = error.details;
     if (error.code !== "trimmed" || !this.#options.onLoss || !kept) return retries.after(error);
     const positionIn = (bookmark: string) => Number(/\d+/.exec(bookmark) ?? 0);
-    await this.#options.onLoss({ start: positionIn(this.bookmark), end: positionIn(kept), message: error.message });
+    await this.#options.onLoss({
+      start: positionIn(this.bookmark),
+      end: positionIn(kept),
+      certain,
+      message: error.message,
+    });
     this.#goOnFrom(kept);
   }
 

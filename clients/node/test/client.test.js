@@ -200,7 +200,7 @@ test("keys move to a new member with no repeat", async () => {
   const positions = await fill(3000);
   /** @type {number[]} */
   const revoked = [];
-  const first = work(await join({ shared: true, maxUncommitted: 20, onRevoked: (slots) => revoked.push(...slots) }));
+  const first = work(await join({ shared: true, onRevoked: (slots) => revoked.push(...slots) }));
   await until(() => first.length);
   const newcomer = await join({ shared: true });
   const second = work(newcomer);
@@ -210,6 +210,16 @@ test("keys move to a new member with no repeat", async () => {
     positions,
   );
   assert.deepEqual([revoked.length, newcomer.slots], [128, new Set(revoked)]);
+});
+
+test("a member may commit in bulk", async () => {
+  const [positions, member] = [await fill(300), await join()];
+  for (const bulk of [positions.slice(0, 200), positions.slice(200)]) {
+    const messages = await Promise.all(bulk.map(() => next(member)));
+    assert.deepEqual(positionsOf(messages), bulk);
+    member.commit(messages[bulk.length - 1]);
+  }
+  await member.flush();
 });
 
 test("a standby gets what was not committed", async () => {

@@ -171,13 +171,21 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_keys_move_to_a_new_member_with_no_repeat(self) -> None:
         positions, first, second, revoked = await self.fill(3000), list[int](), list[int](), set[int]()
-        old = await self.join(shared=True, max_uncommitted=20, on_revoked=revoked.update)
+        old = await self.join(shared=True, on_revoked=revoked.update)
         self.work(old, first)
         await until(lambda: first)
         self.work(new := await self.join(shared=True), second)
         await until(lambda: len(first) + len(second) >= len(positions) and new.slots)
         self.assertEqual(sorted(first + second), positions)
         self.assertEqual((len(revoked), new.slots, old.slots & new.slots), (128, revoked, set()))
+
+    async def test_a_member_may_commit_in_bulk(self) -> None:
+        positions, member = await self.fill(300), await self.join()
+        for bulk in positions[:200], positions[200:]:
+            messages = [await anext(member) for _ in bulk]
+            self.assertEqual([message.position for message in messages], bulk)
+            member.commit(messages[-1])
+        await member.flush()
 
     async def test_a_standby_gets_what_was_not_committed(self) -> None:
         positions = await self.fill(3)
@@ -234,3 +242,4 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([message.position for message in kept], positions[5:])
         self.assertEqual((await anext(await self.join(on_loss=losses.append))).position, positions[5])
         self.assertEqual([(loss.start, loss.end) for loss in losses], [(positions[1], positions[5])] * 2)
+        self.assertEqual([type(loss.certain) for loss in losses], [bool, bool])

@@ -20,7 +20,7 @@ class Commits:
         self._committed = self._stored = 0
         # A receipt from after a loss of keys is stored, but only for the other keys.
         self._lost_until = 0
-        self._has_ended = False
+        self._has_ended = self._asks_for_more = False
         self._task: asyncio.Task[None] | None = None
         self._answer = asyncio.Event()
 
@@ -46,6 +46,12 @@ class Commits:
             self._want(number, receipt)
             self._want_notices()
 
+    def on_starved(self) -> None:
+        """A program that commits in bulk may need more than the node thinks."""
+        if self._committed < self._last_message:
+            self._asks_for_more = True
+            self._want(self._wanted, self._wanted_receipt)
+
     async def flush(self) -> None:
         number = self._committed
         while self._answered < number and not self._has_ended:
@@ -69,9 +75,11 @@ class Commits:
             self._task = asyncio.create_task(self._store())
 
     async def _store(self) -> None:
-        while (number := self._wanted) > self._answered:
+        while (number := self._wanted) > self._answered or self._asks_for_more:
+            body = orjson.dumps({"receipt": self._wanted_receipt, "more": self._asks_for_more})
+            self._asks_for_more = False
             try:
-                await self._route.post(self._path, orjson.dumps({"receipt": self._wanted_receipt}))
+                await self._route.post(self._path, body)
                 self._stored = number
             except WeftError as error:
                 if error.code != "fenced":

@@ -84,7 +84,9 @@ class Member:
         """The slots whose messages it gets."""
         self._route = route
         self._group = group
-        self._path = target("/v1/messages", {**parameters, "group": group, "follow": True, "terse": True})
+        self._path = target(
+            "/v1/messages", {**parameters, "group": group, "follow": True, "terse": True, "paced": True}
+        )
         self._listener = listener
         self._stream: _Stream | None = None
         self._committed: Commits | None = None
@@ -142,6 +144,7 @@ class Member:
                 await self._retries.after(stream.error)
                 await self._join(self._retries)
             else:
+                stream.commits.on_starved()
                 stream.news.clear()
                 await stream.news.wait()
         raise StopAsyncIteration
@@ -172,7 +175,7 @@ class Member:
             case "trimmed":
                 if not self._listener.on_loss:
                     raise WeftError("trimmed", line["message"])
-                await call(self._listener.on_loss, Loss(line["from"], line["to"], line["message"]))
+                await call(self._listener.on_loss, Loss(line["from"], line["to"], line["certain"], line["message"]))
 
     async def _lose(self, slots: frozenset[int]) -> None:
         if slots:

@@ -39,10 +39,14 @@ class Message:
 
 @dataclass(frozen=True)
 class Loss:
-    """Messages from position `start` on were deleted unread. Reading goes on with what is kept from `end`."""
+    """Messages from position `start` on were deleted unread. Reading goes on with what is kept from `end`.
+
+    Unless it is `certain`, the reader may have lost nothing that it wants.
+    """
 
     start: int
     end: int
+    certain: bool
     message: str
 
 

@@ -114,9 +114,8 @@ class Reader:
         if error.code != "trimmed" or not self._on_loss:
             return await retries.after(error)
         start, kept = self.bookmark.partition(".")[0].removeprefix("kept:"), error.details["from"]
-        await call(
-            self._on_loss, Loss(int(start) if start.isdigit() else 0, int(kept.removeprefix("kept:")), error.message)
-        )
+        bounds = int(start) if start.isdigit() else 0, int(kept.removeprefix("kept:"))
+        await call(self._on_loss, Loss(*bounds, error.details["certain"], error.message))
         self._go_on_from(kept)
 
     def _go_on_from(self, bookmark: str) -> None:

@@ -31,20 +31,28 @@ final class ApiException extends RuntimeException {
     /** What a read gives as its {@code from} to go on with all that is kept, or empty. */
     private final String from;
 
+    /** Whether a loss is known to include messages that the read wants. */
+    private final boolean isCertain;
+
     ApiException(Problem problem, String message, long position) {
-        this(problem, message, position, "");
+        this(problem, message, position, "", false);
     }
 
-    private ApiException(Problem problem, String message, long position, String from) {
+    private ApiException(Problem problem, String message, long position, String from, boolean isCertain) {
         super(message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)), null, false, false);
         this.problem = problem;
         this.position = position;
         this.from = from;
+        this.isCertain = isCertain;
     }
 
     static ApiException trimmed(TrimmedException loss, long position, long keptFrom) {
         return new ApiException(
-                Problem.TRIMMED, String.valueOf(loss.getMessage()), position, ReadRequest.KEPT + keptFrom);
+                Problem.TRIMMED,
+                String.valueOf(loss.getMessage()),
+                position,
+                ReadRequest.KEPT + keptFrom,
+                loss.isCertain());
     }
 
     static ApiException of(Throwable thrown) {
@@ -98,7 +106,7 @@ final class ApiException extends RuntimeException {
                 .put("error", problem.name().toLowerCase(Locale.ROOT))
                 .put("message", getMessage());
         if (!from.isEmpty()) {
-            json.put("from", from);
+            json.put("from", from).put("certain", isCertain);
         }
         return ((position == NOWHERE ? json : json.put("position", position)) + "\n").getBytes(UTF_8);
     }

@@ -40,6 +40,7 @@ final class GroupStream implements GroupListener {
             "from",
             "topic",
             "max_uncommitted",
+            "paced",
             "session_timeout_ms",
             "poll_timeout_ms",
             "name",
@@ -60,6 +61,7 @@ final class GroupStream implements GroupListener {
     private final Duration sessionTimeout;
     private final String group;
     private final long maxUncommitted;
+    private final boolean isPaced;
     private final boolean acceptsLoss;
     private final boolean counts;
     private final Runnable wake;
@@ -101,6 +103,7 @@ final class GroupStream implements GroupListener {
             throw Problem.INVALID.because("a member can commit only while its stream is open: add follow=true");
         }
         maxUncommitted = query.number("max_uncommitted", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
+        isPaced = query.flag("paced");
         acceptsLoss = query.flag("accept_loss");
         builder.group(group).listener(this).stallTimeout(Deadline.PATIENCE.multipliedBy(3));
         builder.memberName(query.name("name").orElse("http"));
@@ -151,7 +154,12 @@ final class GroupStream implements GroupListener {
     /** Whether its last poll ended for want of a commit, so that what the reader has fetched may lie unused for long. */
     boolean awaitsCommit() {
         return !receipts().isAllStored()
-                && (isPaused || !revoking.isEmpty() || receipts().unreturned() >= maxUncommitted);
+                && (isPaused || !revoking.isEmpty() || receipts().unreturned() >= room());
+    }
+
+    /** How many messages it may have beyond its last receipt. */
+    private long room() {
+        return isPaced ? Math.min(maxUncommitted, receipts().secondOfWork()) : maxUncommitted;
     }
 
     boolean isOf(String name, long user) {
@@ -159,8 +167,11 @@ final class GroupStream implements GroupListener {
     }
 
     /** A receipt that comes back makes room at once. One that is stored may end a wait. */
-    CompletableFuture<?> commit(MemberReceipt receipt) {
+    CompletableFuture<?> commit(MemberReceipt receipt, boolean wantsMore) {
         CompletableFuture<?> stored = receipts().commit(receipt);
+        if (wantsMore) {
+            receipts().onAskedForMore();
+        }
         wake.run();
         return stored.whenComplete((done, thrown) -> wake.run());
     }
@@ -180,7 +191,7 @@ final class GroupStream implements GroupListener {
                 return 0;
             }
         }
-        boolean hasRoom = receipts().unreturned() < (counts ? 1 : maxUncommitted);
+        boolean hasRoom = receipts().unreturned() < (counts ? 1 : room());
         if (!hasRoom && !Gateway.hasNews(reader())) {
             return 0;
         } else if (counts && onlySmall) {
@@ -270,6 +281,7 @@ final class GroupStream implements GroupListener {
                 .put("notice", "trimmed")
                 .put("from", reader().receipt().position())
                 .put("to", loss.start())
+                .put("certain", loss.isCertain())
                 .put("message", loss.getMessage());
         if (!acceptsLoss) {
             print(printer, notice);

@@ -31,6 +31,7 @@ final class IssuedReceipts {
     /** The latest receipt of each pass that may yet be committed. */
     private final TreeMap<Long, Receipt> passes = new TreeMap<>();
 
+    private final Pace pace = new Pace();
     private String prefix = "";
 
     /** Receipts of earlier passes are from before the member lost keys. */
@@ -63,6 +64,7 @@ final class IssuedReceipts {
         if (delivered++ == returned) {
             waitingSinceNs = loop.nowNs();
         }
+        pace.onProgress(delivered, returned, loop.nowNs());
         return issue(receipt);
     }
 
@@ -73,6 +75,14 @@ final class IssuedReceipts {
 
     long unreturned() {
         return delivered - returned;
+    }
+
+    long secondOfWork() {
+        return pace.limit();
+    }
+
+    void onAskedForMore() {
+        pace.onAskedForMore(unreturned());
     }
 
     boolean isAllStored() {
@@ -113,6 +123,7 @@ final class IssuedReceipts {
             returned = receipt.delivered();
             isOut = false;
             waitingSinceNs = returned == delivered ? NOT_WAITING : loop.nowNs();
+            pace.onProgress(delivered, returned, loop.nowNs());
         }
         if (receipt.pass() < firstPass) {
             return refuse(

@@ -16,8 +16,9 @@ record MemberReceipt(int node, long stream, long member, long pass, long positio
     private static final int PARTS = 6;
 
     static MemberReceipt inBody(JsonNode body) {
-        if (body.size() != 1 || !body.path("receipt").isTextual()) {
-            throw Problem.INVALID.because("the body must be {\"receipt\": \"...\"}");
+        if (body.size() != (body.path("more").isBoolean() ? 2 : 1)
+                || !body.path("receipt").isTextual()) {
+            throw Problem.INVALID.because("the body must be {\"receipt\": \"...\"}, and may have \"more\": true");
         }
         return parse(body.get("receipt").asText());
     }

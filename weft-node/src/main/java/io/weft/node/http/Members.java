@@ -48,7 +48,7 @@ final class Members {
 
     /** From the node that a user has sent a commit to, which has checked the right to the group. It may be repeated. */
     @Tag(0x3D6B90E7)
-    record CommitReceipt(String group, long user, MemberReceipt receipt) implements Request<Done> {
+    record CommitReceipt(String group, long user, MemberReceipt receipt, boolean wantsMore) implements Request<Done> {
         @Override
         public int release() {
             return 6;
@@ -102,9 +102,9 @@ final class Members {
         streams.remove(number);
     }
 
-    CompletableFuture<String> commit(Principal caller, String group, MemberReceipt receipt) {
+    CompletableFuture<String> commit(Principal caller, String group, MemberReceipt receipt, boolean wantsMore) {
         GroupStream.requireGroup(caller, group);
-        CommitReceipt commit = new CommitReceipt(group, caller.id(), receipt);
+        CommitReceipt commit = new CommitReceipt(group, caller.id(), receipt, wantsMore);
         return (receipt.node() == nodeId ? commitHere(commit) : forward(commit)).handle((done, thrown) -> {
             if (thrown != null) {
                 throw ApiException.ofChange(thrown);
@@ -121,7 +121,7 @@ final class Members {
             return failedFuture(
                     new WeftException(Failure.Code.INVALID, "that receipt is of another group, or of another user"));
         }
-        return stream.commit(commit.receipt());
+        return stream.commit(commit.receipt(), commit.wantsMore());
     }
 
     /** Only the group can say that a member whose node does not answer has lost its keys. */

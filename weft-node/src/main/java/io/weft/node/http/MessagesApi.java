@@ -113,7 +113,8 @@ public final class MessagesApi {
         String group = Query.nameInPath(commit.group(1));
         return new SmallRequest(exchange, (caller, body) -> {
             requireFormat();
-            return members.commit(caller, group, MemberReceipt.inBody(body));
+            return members.commit(
+                    caller, group, MemberReceipt.inBody(body), body.path("more").asBoolean());
         })::start;
     }
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weft.client.GroupInfo;
 import io.weft.protocol.memory.MemoryUse;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -113,6 +116,35 @@ class GroupStreamTest extends HttpScene {
         assertThat(got.get(got.size() - 1).has("heartbeat")).isTrue();
         expect(200, commit(1, got.get(got.size() - 1)));
         assertThat(describe().position()).hasValue(5);
+    }
+
+    @Test
+    void aPacedMemberIsSentASecondOfWorkSoItsKeysMoveInTime() {
+        publish(0, 3000);
+        SimCall member = http.get(1, SHARE + "&paced=true");
+        Deque<JsonNode> waiting = new ArrayDeque<>();
+
+        work(member, waiting, 100, 100);
+        assertThat(values(List.copyOf(waiting))).hasSizeBetween(5, 12);
+        work(member, waiting, 1200, 2);
+        assertThat(values(List.copyOf(waiting))).hasSizeBetween(250, 520);
+        work(member, waiting, 600, 100);
+        SimCall other = http.get(2, SHARE);
+        work(member, waiting, 20, 100);
+
+        assertThat(slots(drain(other), "assigned")).hasSize(128);
+    }
+
+    @Test
+    void aPacedMemberGetsMoreByAskingUpToItsLimit() {
+        publish(0, 20);
+        SimCall member = http.get(1, JOIN + "&paced=true&max_uncommitted=6");
+        JsonNode assigned = notice(hear(member, 1), "assigned");
+        String asking = "{\"more\":true,\"receipt\":" + assigned.get("receipt") + "}";
+        for (int more : new int[] {1, 2, 2, 0}) {
+            expect(200, http.post(2, "/v1/groups/g/commit", asking));
+            assertThat(values(hear(member, 1))).hasSize(more);
+        }
     }
 
     @Test
@@ -330,6 +362,17 @@ class GroupStreamTest extends HttpScene {
         assertThat(plain.rest()).isNotEmpty().isBlank();
         expect(200, http.post(1, "/v1/messages?topic=other", lines(7, 8)));
         assertThat(hear(plain, 1)).singleElement().matches(line -> line.has("position"));
+    }
+
+    /** Deals with so many lines, one after another, and commits each. */
+    private void work(SimCall member, Deque<JsonNode> waiting, int lines, int eachMs) {
+        for (int i = 0; i < lines; i++) {
+            cluster.world().run(Duration.ofMillis(eachMs));
+            waiting.addAll(drain(member));
+            if (!waiting.isEmpty()) {
+                commit(1, waiting.poll());
+            }
+        }
     }
 
     private void publish(int from, int to) {

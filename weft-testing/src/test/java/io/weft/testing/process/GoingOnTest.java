@@ -73,6 +73,7 @@ class GoingOnTest {
         JsonNode refusal = get(query + first).get(0);
 
         assertThat(refusal.get("position").asLong()).isEqualTo(kept);
+        assertThat(refusal.get("certain").isBoolean()).isTrue();
         assertThat(keys(get(query + refusal.get("from").asText()))).containsExactly("d");
     }
 
@@ -227,6 +228,7 @@ class GoingOnTest {
                         get("topic=bills&topic=ticks&count=1&from=" + lost).get(0);
                 assertThat(refusal.path("error").asText()).isEqualTo("trimmed");
                 assertThat(refusal.get("position").asLong()).isEqualTo(kept);
+                assertThat(refusal.get("certain").isBoolean()).isTrue();
             }
         } finally {
             running.set(false);
