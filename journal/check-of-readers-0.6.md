@@ -48,4 +48,4 @@ Neither stand was traced, and starved processors may explain both.
 At 4d51c27d with both fixes, `weft-testing/simulate --product 0` fails every time: message 671 is trimmed under `retention.bytes=400KiB` when the checker's bound on the log is 400,720 bytes, of 409,600.
 Without the fixes the seed passes. They change no code of retention, but they shift the run.
 
-**It is not traced.** Either retention trims too much, or the bound leaves bytes out. It counts no batches of aborted transactions, and a forced trim had come 19 s earlier.
+The first guesses were aborted batches, which the bound leaves out, and a forced trim 19 s earlier. Both were wrong: [retention trimmed too much](bugs/long-transaction-empties-log.md).

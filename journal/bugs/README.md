@@ -56,6 +56,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
 | [promised-answer-cuts-reader-off](promised-answer-cuts-reader-off.md) | A reader was cut off for an answer that the node had agreed to send |
 | [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |
 | [high-peak-never-forgotten](high-peak-never-forgotten.md) | After a noisy spell, late readers could delay publishers for as long as they ran |

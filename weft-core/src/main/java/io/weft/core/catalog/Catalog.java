@@ -372,6 +372,7 @@ public final class Catalog implements RootPart {
         if (version == VERSION) {
             uncounted.save(out);
             pins.save(out);
+            closed.saveLifted(out);
         }
     }
 
@@ -384,9 +385,11 @@ public final class Catalog implements RootPart {
         copies.load(in);
         uncounted.clear();
         pins.clear();
+        closed.clearLifted();
         if (version == VERSION) {
             uncounted.load(in);
             pins.load(in);
+            closed.loadLifted(in);
         }
     }
 
@@ -401,7 +404,7 @@ public final class Catalog implements RootPart {
     }
 
     private void onClosed(SegmentInfo info, Closed referred) {
-        Closed segment = pins.onClosed(referred);
+        Closed segment = pins.onClosed(referred, root.end());
         if (segment.length() > 0 && segment.mark() >= retention.floor(segment.kind())) {
             IntList nodes = Locator.nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));

@@ -9,6 +9,8 @@ import io.weft.protocol.record.Records;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The table of closed segments: about 40 bytes for each, with no object of its own.
  *
  * <p>Ids are handed out in sequence and die in about that order, so rows lie in pages that the id indexes. Every segment
- * is also in its {@link Holders}, and unless it is the archive's or pinned, in its kind's heap by mark.
+ * is also in its {@link Holders}, and unless it is the archive's or pinned, in its kind's heap by {@link #age}.
  */
 final class ClosedSegments {
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
@@ -40,6 +42,12 @@ final class ClosedSegments {
     private static final int HAS_BITS = 0x80;
 
     private static final Kind[] KINDS = Kind.values();
+
+    /** In {@link #lifted}, once the log begins after what it held when the segment closed. */
+    private static final long OUTLIVED = Long.MAX_VALUE;
+
+    /** Segments whose marks a commit raised after they had closed, each with the log's last position when it closed. */
+    private final Long2LongSortedMap lifted = new Long2LongAVLTreeMap();
 
     private final Long2ObjectOpenHashMap<SegmentPage> pages = new Long2ObjectOpenHashMap<>();
     private final Map<IntList, Holders> groups = new LinkedHashMap<>();
@@ -53,7 +61,7 @@ final class ClosedSegments {
     ClosedSegments() {
         for (int i = 0; i < byMark.length; i++) {
             byMark[i] = new LongHeapPriorityQueue((a, b) -> {
-                int order = Long.compare(mark(a), mark(b));
+                int order = Long.compare(age(a), age(b));
                 return order != 0 ? order : Long.compare(a, b);
             });
         }
@@ -160,6 +168,7 @@ final class ClosedSegments {
     void drop(long segment) {
         onChanged.accept(segment);
         rows--;
+        lifted.remove(segment);
         unlist(segment);
         SegmentPage page = page(segment);
         pageBytes -= page.memoryBytes();
@@ -170,13 +179,13 @@ final class ClosedSegments {
         }
     }
 
-    /** The lowest mark of a kind, or {@link Long#MAX_VALUE} if it has no segments. */
+    /** The lowest {@link #age} of a kind, or {@link Long#MAX_VALUE} if it has no segments. */
     long lowestMark(Kind kind) {
         LongHeapPriorityQueue heap = byMark[kind.ordinal()];
-        return heap.isEmpty() ? Long.MAX_VALUE : mark(heap.firstLong());
+        return heap.isEmpty() ? Long.MAX_VALUE : age(heap.firstLong());
     }
 
-    /** Shows a kind's segments to a test in the order of their marks, and returns those before the first that fails. */
+    /** Shows a kind's segments to a test in the order of their ages, and returns those before the first that fails. */
     LongArrayList oldestWhile(Kind kind, int most, LongPredicate test) {
         LongHeapPriorityQueue heap = byMark[kind.ordinal()];
         LongArrayList passed = new LongArrayList();
@@ -187,9 +196,64 @@ final class ClosedSegments {
         return passed;
     }
 
+    /** Those that a later commit still needs stay, and no longer count for {@code retention.bytes}. */
     void removeBelow(Kind kind, long mark) {
         while (lowestMark(kind) < mark) {
-            drop(byMark[kind.ordinal()].dequeueLong());
+            long segment = byMark[kind.ordinal()].dequeueLong();
+            if (mark(segment) < mark) {
+                drop(segment);
+            } else {
+                lifted.put(segment, OUTLIVED);
+                byMark[kind.ordinal()].enqueue(segment);
+                leaveUncounted(segment);
+            }
+        }
+    }
+
+    /**
+     * The last position for which a segment counts. That is its mark, unless a commit raised that after it had closed: one batch of a
+     * long transaction must not make all the old bytes around it count as new.
+     */
+    long age(long segment) {
+        return Math.min(mark(segment), lifted.getOrDefault(segment, Long.MAX_VALUE));
+    }
+
+    /** Before a segment is listed with its real mark: the log's last position when it closed. */
+    void lift(long segment, long mark, long closedAt) {
+        if (closedAt < mark) {
+            lifted.put(segment, closedAt);
+        }
+    }
+
+    /** What to {@link #lift} a standby's copy with. */
+    long closedAt(long segment) {
+        return isOutlived(segment) ? Long.MIN_VALUE : age(segment);
+    }
+
+    /** Whether it is kept only for transactions that committed after it had closed. */
+    boolean isOutlived(long segment) {
+        return lifted.getOrDefault(segment, 0) == OUTLIVED;
+    }
+
+    void leaveUncounted(long segment) {
+        List<Holder> holders = holdersInFull(segment);
+        holders.replaceAll(holder -> new Holder(holder.node(), holder.standIn(), true));
+        setHolders(segment, holders);
+    }
+
+    void saveLifted(ByteBuf out) {
+        out.writeInt(lifted.size());
+        lifted.forEach((segment, closedAt) -> out.writeLong(segment).writeLong(closedAt));
+    }
+
+    void clearLifted() {
+        lifted.clear();
+    }
+
+    /** Before {@link #load}, which puts the segments in order. */
+    void loadLifted(ByteBuf in) {
+        for (int left = in.readInt(); left > 0; left--) {
+            lifted.put(in.readLong(), in.readLong());
         }
     }
 

@@ -245,7 +245,7 @@ final class Copies {
         }
         boolean hadRacks = hasRacks(holders);
         holders.replaceAll(holder ->
-                holder.node() == from ? new Holder(to, holder.standIn(), uncounted.hasSubstitutes(segment)) : holder);
+                holder.node() == from ? new Holder(to, holder.standIn(), uncounted.isExempt(segment)) : holder);
         if (hadRacks && !hasRacks(holders)) {
             return false;
         }

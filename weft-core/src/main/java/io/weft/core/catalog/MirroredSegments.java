@@ -40,11 +40,11 @@ public final class MirroredSegments {
     private final Pins pins;
     private final RecentDeletions deletions;
 
-    /** A segment of the primary as far as it is referred to, and the primary's nodes that have it. */
-    public record Row(Closed segment, boolean isClosed, int[] nodes) {}
+    /** A segment of the primary as far as it is referred to, and the primary's nodes that have it. {@code closedAt} is what retention ages it by. */
+    public record Row(Closed segment, boolean isClosed, int[] nodes, long closedAt) {}
 
     /** These replicas of the standby have synced a segment up to its length. */
-    public record Arrival(Closed segment, boolean isClosed, List<Replica> replicas) {}
+    public record Arrival(Closed segment, boolean isClosed, List<Replica> replicas, long closedAt) {}
 
     MirroredSegments(
             RootState root,
@@ -81,14 +81,15 @@ public final class MirroredSegments {
         return new Row(
                 closed.get(segment),
                 true,
-                Objects.requireNonNull(closed.holders(segment)).toIntArray());
+                Objects.requireNonNull(closed.holders(segment)).toIntArray(),
+                closed.closedAt(segment));
     }
 
     /** Those that anything refers to. */
     public Stream<Row> unclosedRows() {
         return root.view().unclosedSegments().values().stream()
                 .map(info ->
-                        new Row(unclosed.soFar(info), false, Locator.nodes(info).toIntArray()))
+                        new Row(unclosed.soFar(info), false, Locator.nodes(info).toIntArray(), Long.MAX_VALUE))
                 .filter(row -> row.segment.length() > 0);
     }
 
@@ -149,7 +150,7 @@ public final class MirroredSegments {
             long mark = isPinned ? root.end() : segment.mark();
             unclosed.mirror(new Closed(segment.id(), segment.kind(), segment.length(), mark), arrival.replicas);
             if (arrival.isClosed && !isPinned && !pins.has(segment.id())) {
-                close(segment);
+                close(segment, arrival.closedAt);
             }
         }
     }
@@ -164,10 +165,11 @@ public final class MirroredSegments {
         for (Row row : rows) {
             Closed segment = row.segment;
             if (unclosed.contains(segment.id()) && row.isClosed) {
-                close(segment);
+                close(segment, row.closedAt);
             } else if (unclosed.contains(segment.id())) {
                 unclosed.reference(segment.id(), 0, segment.mark());
             } else if (isClosed(segment.id()) && closed.get(segment.id()).mark() == Closed.PINNED) {
+                closed.lift(segment.id(), segment.mark(), row.closedAt);
                 closed.unpin(segment.id(), segment.mark());
             }
         }
@@ -176,6 +178,7 @@ public final class MirroredSegments {
         pins.clear();
         pins.load(in);
         drop(gone);
+        retention.applyStart();
     }
 
     /** Whether a segment whose bytes have arrived has yet to close, or has another mark. A mark can rise without a new byte. */
@@ -219,11 +222,13 @@ public final class MirroredSegments {
             unclosed.mirror(unclosed.soFar(info), checkable(info));
         }
         unclosed.closeAll();
+        retention.applyStart();
     }
 
-    private void close(Closed segment) {
+    private void close(Closed segment, long closedAt) {
         SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment.id()));
         unclosed.forget(segment.id());
+        closed.lift(segment.id(), segment.mark(), closedAt);
         closed.add(segment, IntArrayList.toList(checkable(info).stream().mapToInt(Replica::node)));
     }
 

@@ -24,6 +24,9 @@ final class Pins {
         int transactions;
         /** It counts once the segment has closed. */
         long mark = Long.MIN_VALUE;
+
+        /** The log's last position when the segment closed. */
+        long closedAt = Long.MAX_VALUE;
     }
 
     Pins(ClosedSegments closed, Retention retention) {
@@ -69,11 +72,12 @@ final class Pins {
     }
 
     /** Returns a segment that has just closed as it is to be listed. */
-    Closed onClosed(Closed segment) {
+    Closed onClosed(Closed segment, long logEnd) {
         if (!has(segment.id())) {
             return segment;
         }
         raiseMark(segment.id(), segment.mark());
+        pinned.get(segment.id()).closedAt = Math.max(segment.mark(), logEnd - 1);
         return new Closed(segment.id(), segment.kind(), segment.length(), Closed.PINNED);
     }
 
@@ -85,8 +89,10 @@ final class Pins {
 
     void save(ByteBuf out) {
         out.writeInt(pinned.size());
-        pinned.forEach((segment, pin) ->
-                out.writeLong(segment).writeInt(pin.transactions).writeLong(pin.mark));
+        pinned.forEach((segment, pin) -> out.writeLong(segment)
+                .writeInt(pin.transactions)
+                .writeLong(pin.mark)
+                .writeLong(pin.closedAt));
     }
 
     void clear() {
@@ -99,6 +105,7 @@ final class Pins {
             pinned.put(in.readLong(), pin);
             pin.transactions = in.readInt();
             pin.mark = in.readLong();
+            pin.closedAt = in.readLong();
         }
     }
 
@@ -114,7 +121,9 @@ final class Pins {
         if (isTrimmed(pin)) {
             closed.drop(segment);
         } else {
+            closed.lift(segment, pin.mark, pin.closedAt);
             closed.unpin(segment, pin.mark);
+            retention.applyStart();
         }
     }
 }

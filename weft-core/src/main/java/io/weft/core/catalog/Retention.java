@@ -143,16 +143,14 @@ public final class Retention {
 
     /** How far one command can trim towards a position. */
     public long reach(long position) {
-        LongList oldest = closed.oldestWhile(
-                Kind.BATCHES,
-                MAX_TRIMMED_AT_ONCE,
-                segment -> closed.get(segment).mark() < position);
+        LongList oldest =
+                closed.oldestWhile(Kind.BATCHES, MAX_TRIMMED_AT_ONCE, segment -> closed.age(segment) < position);
         return oldest.size() < MAX_TRIMMED_AT_ONCE ? position : endOf(oldest);
     }
 
     private long endOf(LongList segments) {
         return segments.longStream()
-                .map(segment -> closed.get(segment).mark() + 1)
+                .map(segment -> closed.age(segment) + 1)
                 .max()
                 .orElse(0);
     }
@@ -231,6 +229,11 @@ public final class Retention {
                 root.change(new ViewChange.StartSet(mark));
             }
         }
+    }
+
+    /** For segments that have been listed with an age below the log's start. */
+    void applyStart() {
+        closed.removeBelow(Kind.BATCHES, floor(Kind.BATCHES));
     }
 
     void forget(int node) {

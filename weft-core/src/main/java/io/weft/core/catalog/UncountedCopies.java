@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 
 /**
- * Lets only publishers' bytes trim the log. {@code retention.bytes} leaves out what a recovery has put back, and each repaired copy that
+ * Lets only publishers' bytes trim the log. {@code retention.bytes} leaves out what a recovery has put back, old segments that only a later commit keeps, and each repaired copy that
  * would bring the next trim nearer.
  *
  * <p>So a broker may hold more than its limit, but only for as long as publishers do not need the room. Once they have nearly
@@ -48,22 +48,20 @@ final class UncountedCopies {
         }
     }
 
-    boolean hasSubstitutes(long segment) {
-        return substitutes.contains(segment);
+    boolean isExempt(long segment) {
+        return substitutes.contains(segment) || closed.isOutlived(segment);
     }
 
     /** For a closed segment whose holders have been listed anew. */
     void onListed(long segment) {
-        if (hasSubstitutes(segment)) {
-            List<Holder> holders = closed.holdersInFull(segment);
-            holders.replaceAll(holder -> new Holder(holder.node(), holder.standIn(), true));
-            closed.setHolders(segment, holders);
+        if (isExempt(segment)) {
+            closed.leaveUncounted(segment);
         }
     }
 
     /** Whether a copy can go to a broker without a trim. */
     boolean mayMove(long segment, int node) {
-        return hasSubstitutes(segment) || leaves(segment, node, 0);
+        return isExempt(segment) || leaves(segment, node, 0);
     }
 
     void save(ByteBuf out) {
@@ -88,12 +86,12 @@ final class UncountedCopies {
                 .mapToLong(member -> room(member.id()))
                 .min()
                 .orElse(0);
-        return new Holder(node, true, hasSubstitutes(segment) || !leaves(segment, node, Math.max(0, leastRoom)));
+        return new Holder(node, true, isExempt(segment) || !leaves(segment, node, Math.max(0, leastRoom)));
     }
 
     /** A copy that a broker had already counts as it did before, if it still fits. */
     Holder found(long segment, int node) {
-        return new Holder(node, false, hasSubstitutes(segment) || !leaves(segment, node, 0));
+        return new Holder(node, false, isExempt(segment) || !leaves(segment, node, 0));
     }
 
     private Done count(CountCopies command) {

@@ -183,7 +183,8 @@ final class SegmentCopier {
                         row.isClosed(),
                         replicas.stream()
                                 .map(member -> new Replica(member.id(), member.incarnation()))
-                                .toList()));
+                                .toList(),
+                        row.closedAt()));
     }
 
     private CompletableFuture<Done> order(Member broker, Row row, Source source) {

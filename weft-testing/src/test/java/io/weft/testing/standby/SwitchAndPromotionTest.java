@@ -69,6 +69,31 @@ class SwitchAndPromotionTest {
     }
 
     @Test
+    void oldBytesBesideALongTransactionDoNotCountAsNewAfterASwitch() {
+        Sites sites = new Sites(4);
+        sites.east.set("retention.bytes", "512KiB");
+        sites.west.set("retention.bytes", "512KiB");
+        Weft weft = sites.start().client(sites.east);
+        Publisher publisher =
+                sites.east.await(weft.publisher().batchBytes(8 << 10).openAsync());
+        Transaction open = sites.east.await(weft.transactor("pay").openAsync()).begin();
+        CompletableFuture<Long> last = null;
+        for (int turn = 0; turn < 3_000; turn++) {
+            last = publisher.publish("orders", null, new byte[1_000]);
+            open.publish("orders", null, new byte[1]);
+            sites.world.run(ofMillis(2));
+        }
+        long recent = sites.east.await(last);
+        sites.east.await(open.commitAsync());
+        sites.world.run(ofSeconds(5));
+
+        switchTo(sites, sites.west);
+        sites.world.run(ofSeconds(10));
+
+        assertThat(sites.west.status().start()).isBetween(1L, recent);
+    }
+
+    @Test
     void aSwitchThatCannotReachThePrimaryFailsAndDoesNotHappenLater() {
         Sites sites = new Sites(5).start();
         sites.separate();

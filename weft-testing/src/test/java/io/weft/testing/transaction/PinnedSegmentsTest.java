@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an open transaction's segments and topics amid trims, repairs, deletions, restores and full disks. */
 class PinnedSegmentsTest {
@@ -84,6 +86,36 @@ class PinnedSegmentsTest {
         assertThat(desk.texts()).containsExactly("kept");
         desk.await(open.commitAsync());
         desk.cluster.awaitStatus("the committed bytes count", report -> report.start() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldBytesBesideALongTransactionDoNotCountAsNew(boolean trimsFirst) {
+        desk.cluster.set("retention.bytes", "512KiB");
+        Transaction open = desk.start().stage(desk.transactor("t"), "first");
+        long last = 0;
+        for (int turn = 0; turn < 100; turn++) {
+            last = desk.publishKilobytes(60);
+            open.publish("plain", bytes("small"));
+            desk.run(200);
+        }
+        if (trimsFirst) {
+            desk.await(desk.weft.admin().trim(last));
+        }
+        long recent = desk.publish("plain", List.of("recent"));
+        List<Long> pinned = pinnedSegments();
+
+        desk.await(open.commitAsync());
+        desk.run(10_000);
+        desk.restartAll();
+        desk.publishKilobytes(300);
+        desk.run(10_000);
+
+        assertThat(desk.cluster.status().start()).isBetween(last / 2, trimsFirst ? last : last - 100);
+        assertThat(Desk.texts(desk.log(recent))).startsWith("recent", "first").hasSize(402);
+        desk.publishKilobytes(4_000);
+        desk.run(10_000);
+        assertThat(desk.withFiles(pinned)).isEmpty();
     }
 
     @Test
