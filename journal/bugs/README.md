@@ -8,7 +8,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
-| [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll has no room are counted as handed out, and good ones can reach 3 |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -56,6 +55,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
 | [promised-answer-cuts-reader-off](promised-answer-cuts-reader-off.md) | A reader was cut off for an answer that the node had agreed to send |
 | [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |

@@ -1,14 +1,13 @@
 # Messages for which a poll has no room are counted as handed out
 
-**Open.** It was found by [an independent test of readers and groups](../check-of-readers-0.6.md).
+It was found by [an independent test of readers and groups](../check-of-readers-0.6.md).
 
 **How it showed.** Each member polled once, committed and left, and nothing failed. Of 600 compressed messages, each returned once, 140 had a count of 1 and 320 a count of 2.
 Over HTTP it took no compression, and five good messages had a count of 3 when the client first dealt with them. The manual's recipe would have set them aside.
 
 **Cause.** A window covers 512 KiB of stored bytes. A poll ends at 4 MiB of copies, and a round over HTTP at 256 KiB of JSON. The rest of the window stayed counted, once for each member that left before it got there.
 
-**Fix, as [a patch](../alternatives/take-back-counts.patch).** A poll that ends for want of room takes the rest of its window back, ahead of any commit, release or leave.
-It is held back because [a seed of the product simulation fails](../check-of-readers-0.6.md#a-seed-that-failed) with it, on a rule of retention.
+**Fix.** A poll that ends for want of room takes the rest of its window back, ahead of any commit, release or leave.
 
 | Option | Why not |
 | --- | --- |
@@ -20,4 +19,4 @@ It is held back because [a seed of the product simulation fails](../check-of-rea
 
 **What remains.** A stream over HTTP sends its next round as soon as a commit is stored. So a client that commits and leaves has been handed one round more than it dealt with.
 
-**Test.** Only the patch has it: `PoisonMessageTest.messagesForWhichAPollHadNoRoomAreNotCounted`.
+**Test.** `PoisonMessageTest.messagesForWhichAPollHadNoRoomAreNotCounted`.

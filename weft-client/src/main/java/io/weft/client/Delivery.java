@@ -69,6 +69,9 @@ record Delivery(
             bytes += chunk.bytes();
             cursor.begin(chunk);
         }
+        if (counts != null && (!room || count == maxMessages)) {
+            counts.onPollFull();
+        }
         if (count > 0) {
             floors.onDelivered();
         }

@@ -22,7 +22,7 @@ public final class DeliveryCounts {
 
     private static final int ALONE_FROM = 2;
 
-    /** Well below what one poll returns, even of tiny messages. */
+    /** As they are stored. Most polls have room for that many, unless they are compressed. */
     private static final int WINDOW_BYTES = 512 << 10;
 
     private static final Handout NOTHING = new Handout(Slots.NONE, 0, 0, 1);
@@ -81,10 +81,23 @@ public final class DeliveryCounts {
         }
         if (room > 0) {
             asked = known == null ? NOTHING : windowAt(position, room, known);
-            askedNs = home.loop().nowNs();
-            answer = notes.count(Objects.requireNonNull(owned.assignment()), asked);
+            ask(asked, false);
         }
         return HELD;
+    }
+
+    /** A poll has ended for want of room. The rest of its window is no longer counted, since this member may never return that. */
+    public void onPollFull() {
+        if (handedTo < window.to()) {
+            ask(new Handout(window.slots(), handedTo, window.to(), 1), true);
+            window = new Handout(window.slots(), handedTo, handedTo, 1);
+            asked = window;
+        }
+    }
+
+    private void ask(Handout handout, boolean takesBack) {
+        askedNs = home.loop().nowNs();
+        answer = notes.count(Objects.requireNonNull(owned.assignment()), handout, takesBack);
     }
 
     public boolean isWaiting() {

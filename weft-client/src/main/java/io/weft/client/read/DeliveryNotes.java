@@ -72,10 +72,11 @@ final class DeliveryNotes {
     }
 
     /** Completes with the group's counts, or after a pause with none if the slots have moved. Any other refusal ends the reader. */
-    CompletableFuture<Optional<List<Handout>>> count(Assignment under, Handout handout) {
+    CompletableFuture<Optional<List<Handout>>> count(Assignment under, Handout handout, boolean takesBack) {
         CompletableFuture<Optional<List<Handout>>> counted = new CompletableFuture<>();
         MemberSteps.Action step = (leftNs, onDone, onFailure) -> count(
-                new CountHandout(group, under.member(), nextSequence.getAsLong(), under.generation(), handout),
+                new CountHandout(
+                        group, under.member(), nextSequence.getAsLong(), under.generation(), handout, takesBack),
                 answer -> {
                     counted.complete(answer);
                     inbox.signal();

@@ -323,7 +323,11 @@ final class Group {
 
     void count(CountHandout count) {
         roster.onStep(count.member(), count.sequence());
-        uncommitted.count(count.handout());
+        if (count.takesBack()) {
+            uncommitted.takeBack(count.handout());
+        } else {
+            uncommitted.count(count.handout());
+        }
     }
 
     void skip(long position) {

@@ -74,7 +74,22 @@ final class Uncommitted {
             add(before, -1);
             from = before.from();
         }
-        add(new Handout(slots, from, next.to(), 1), 1);
+        addOnce(new Handout(slots, from, next.to(), 1));
+    }
+
+    /** Shortens a handout that ends with these messages. Any such has the same effect on the counts. */
+    void takeBack(Handout rest) {
+        Handout whole = first(handout -> handout.to() == rest.to()
+                && handout.from() < rest.from()
+                && handout.slots().equals(rest.slots()));
+        if (whole != null) {
+            add(whole, -1);
+            addOnce(new Handout(whole.slots(), whole.from(), rest.from(), 1));
+        }
+    }
+
+    private void addOnce(Handout range) {
+        add(range, 1);
         if (handouts.size() > MAX_HANDOUTS) {
             handouts.remove(0);
         }

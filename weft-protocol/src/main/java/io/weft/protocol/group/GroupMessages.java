@@ -257,10 +257,12 @@ public final class GroupMessages {
 
     /**
      * Counts messages that a member is about to hand over. It is fenced like a commit. With none it only asks for the counts.
+     * With {@code takesBack} they are the end of its last handout, for which the poll had no room.
      */
     @Sized
     @Tag(0x2F93C6B1)
-    public record CountHandout(String group, long member, long sequence, long generation, Handout handout)
+    public record CountHandout(
+            String group, long member, long sequence, long generation, Handout handout, boolean takesBack)
             implements GroupRequest<Handouts>, Change {
         public CountHandout {
             check(handout.times() == 1);

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Groups;
 import io.weft.client.Message;
+import io.weft.client.Publisher;
 import io.weft.client.ReaderBuilder;
+import io.weft.protocol.batch.Compression;
 import io.weft.testing.read.App;
 import io.weft.testing.read.Scene;
 import java.time.Duration;
@@ -14,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +75,32 @@ class PoisonMessageTest {
         readOn(member(builder -> builder.countDeliveries().sharedByKey()).polling(false), scene.log.size());
 
         assertThat(handed.values()).contains(1, 2, 3, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void messagesForWhichAPollHadNoRoomAreNotCounted(boolean commits) {
+        Publisher publisher = scene.cluster.await(scene.cluster
+                .client("packer")
+                .publisher()
+                .compression(Compression.ZSTD)
+                .openAsync());
+        List<CompletableFuture<Long>> sent = IntStream.range(0, 400)
+                .mapToObj(i -> publisher.publish("t", null, new byte[30_000]))
+                .toList();
+        sent.forEach(scene.cluster::await);
+
+        for (int polls = 1; handed.size() < sent.size(); polls++) {
+            App worker = member(ReaderBuilder::countDeliveries).polling(false);
+            scene.run(400);
+            for (int poll = 0; poll < (commits ? 1 : polls) && handed.size() < sent.size(); poll++) {
+                assertThat(pollChecked(worker, Integer.MAX_VALUE)).hasSizeLessThan(sent.size() / 2);
+            }
+            if (commits || polls == 2) {
+                scene.cluster.await(worker.reader.commitAsync());
+            }
+            scene.cluster.await(worker.close());
+        }
     }
 
     @Test
