@@ -18,7 +18,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
-| [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that becomes preferred under a heavy load is sent everything for a moment |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [old-lone-voter-starts-own-root](old-lone-voter-starts-own-root.md) | After f was raised from 0, the old voter on a disk image from before starts a root of its own if no other node reaches it |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
@@ -67,6 +66,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [archived-oldest-shown-as-exact](archived-oldest-shown-as-exact.md) | A group was shown to wait at exactly a message of another topic |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
+| [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that became preferred under a heavy load was sent everything for a moment |
 | [held-batches-keep-congestion](held-batches-keep-congestion.md) | After a burst, a quiet publisher waited for seconds at one flooded broker |
 | [hand-over-asks-twice-on-a-choked-link](hand-over-asks-twice-on-a-choked-link.md) | A leader with a choked link needed two requests to hand over |
 | [overtaken-repair-report](overtaken-repair-report.md) | A repaired copy whose report was lost was made twice, and passed for an original |

@@ -147,12 +147,14 @@ final class BrokerChooser {
         }
         int ranks = Math.min(count - 1, ownConnections ? BrokerPreference.RANKS / 2 : BrokerPreference.RANKS);
         for (int rank = 0; rank < ranks; rank++) {
-            int index = BrokerPreference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0), count);
-            Link link = links.want(index, nowNs);
+            int near = brokerAt(publisher, 0);
+            Link link = links.want(BrokerPreference.brokerAt(brokers.turn(nowNs), rank, near, count), nowNs);
+            PreferredPlaces.Place place = brokers.preferred.at(BrokerPreference.blockOf(near, count), rank);
             if (!isGood(link, nowNs)) {
+                place.onPassedOver(nowNs);
                 link.refreshDelay(nowNs);
             } else if (brokers.loop.random().nextInt(BrokerOutcomes.FULL_WEIGHT)
-                    < link.weight() * link.health().share(nowNs)) {
+                    < place.weight(link.broker(), nowNs) * link.health().share(nowNs)) {
                 return link;
             } else {
                 link.refreshWeight(nowNs);

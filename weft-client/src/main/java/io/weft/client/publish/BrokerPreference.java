@@ -21,11 +21,19 @@ final class BrokerPreference {
 
     /** The index of the broker of some rank, in the block that holds the broker {@code near}. */
     static int brokerAt(long turn, int rank, int near, int brokers) {
-        int blocks = (brokers + MOST_IN_A_BLOCK - 1) / MOST_IN_A_BLOCK;
-        int block = near * blocks / brokers;
+        int blocks = blocks(brokers);
+        int block = blockOf(near, brokers);
         int first = (block * brokers + blocks - 1) / blocks;
         int size = ((block + 1) * brokers + blocks - 1) / blocks - first;
         return first + Math.floorMod((turn - rank) * stride(size), size);
+    }
+
+    static int blockOf(int broker, int brokers) {
+        return broker * blocks(brokers) / brokers;
+    }
+
+    private static int blocks(int brokers) {
+        return (brokers + MOST_IN_A_BLOCK - 1) / MOST_IN_A_BLOCK;
     }
 
     /** Neighbours keep each other's copies, so ranks lie apart. A prime that does not divide the size visits all. */

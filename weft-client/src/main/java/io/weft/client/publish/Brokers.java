@@ -36,6 +36,7 @@ final class Brokers {
     final Latency latency = new Latency();
     final HedgeBudget hedges;
     final BandwidthProbe bandwidth;
+    final PreferredPlaces preferred = new PreferredPlaces();
     final Counts counts = new Counts();
     /** How many clients its publishers speak for now. */
     volatile IntSupplier clients = () -> 1;

@@ -133,9 +133,8 @@ final class Link implements Receiver, Batch.Carrier {
         copies = copies == LeftCopies.NONE ? copies : LeftCopies.REPLACED;
     }
 
-    /** What part of the batches its lane wants as a preferred broker. */
-    int weight() {
-        return broker.weight;
+    RemoteBroker broker() {
+        return broker;
     }
 
     /** Scales a delay up by what is on its way, which the broker may not have seen yet. */

@@ -71,6 +71,28 @@ class FlowControlTest {
         assertThat(longestNs).isLessThan(100 * MS);
     }
 
+    /** The brokers that were not preferred have had time to reach their full weight. Then the next minute begins. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBrokerThatBecomesPreferredIsNotFlooded(long seed) {
+        LoadedCluster loaded = new LoadedCluster(seed);
+        List<Sender> senders = loaded.open(100, BUFFER_BYTES);
+        loaded.offer(senders, 0.7, ofSeconds(7));
+        loaded.measure(senders, 3);
+        loaded.measure(senders, 1);
+        long usualNs = Sender.takeP99Ns(senders);
+
+        for (int i = 0; i < loaded.clients.size(); i++) {
+            loaded.cluster.clientMachine("app" + i).stepClock(ofSeconds(60));
+        }
+        loaded.measure(senders, 3);
+        long laterNs = Sender.takeP99Ns(senders);
+
+        System.out.printf("seed %d: p99 %.1f ms, then %.1f (simulated)%n", seed, usualNs / 1e6, laterNs / 1e6);
+        assertThat(laterNs).isLessThan(usualNs * 5 / 4);
+        Sender.assertAllOrdered(loaded.cluster, senders);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void overloadWaitsInTheClientsAndQuietPublishersHardlyNotice(long seed) {
