@@ -16,7 +16,10 @@ Simulated, on nine uneven brokers in three zones, with batches of 16 KiB and a r
 | The same with their own connections, which overflow only after a wait | 0.04 | | 2.20 | 159 / 228 |
 | **The same, and they overflow at once** | 0.15 | | 2.34 | 24 / 35 |
 
-At 0.5 the rest is 0.07 of ordering, and 0.16 that readers fetched from other zones. Pausing a zone's three brokers stalled a publisher for 138 ms.
+At 0.5 the rest is 0.07 of ordering, and 0.16 that readers fetched from other zones, since the slowest zone was 90% full. **With even links at 0.6, 2.06 cross in all,** and readers take 0.001. Pausing a zone's three brokers stalled a publisher for 138 ms.
+
+**Overload.** Offered 1.5 times what even links allow, with timeouts of 1 s, the nine carried 0.90 to 0.92 of them. What timed out was reported lost, and nothing unknown. Clients with no rack carried as much.
+Each zone stores everything, so uneven ones are bounded by the slowest: it allowed 0.56 of all links, and 0.53 was carried.
 
 **What failed.** With all clients in one zone, a load of 0.65 was not carried: 0.51 to 0.54 was. That zone's brokers also send everything to its readers, which no choice of the publishers can mend.
 

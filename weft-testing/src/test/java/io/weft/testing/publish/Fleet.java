@@ -3,6 +3,7 @@ package io.weft.testing.publish;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import io.weft.client.PublisherBuilder;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,9 +44,11 @@ final class Fleet {
     final List<Sender> senders = new ArrayList<>();
     final List<Weft> clients = new ArrayList<>();
     int trimmedReaders;
+    UnaryOperator<PublisherBuilder> publishers = builder -> builder;
     /** What each client that connects says its rack is. */
     IntFunction<String> rackOfClient = client -> "";
 
+    private boolean evenLinks;
     private final LongArrayList deliveriesNs = new LongArrayList();
 
     /** What happened in some time. {@code carried} is a share of the links. */
@@ -97,6 +101,12 @@ final class Fleet {
         }
     }
 
+    /** With a copy in each zone, the slowest zone sets the limit. This gives all brokers the mean speed. */
+    void evenOutLinks() {
+        evenLinks = true;
+        heal();
+    }
+
     SimMachine broker(int rank) {
         return cluster.machine(brokers.get(rank));
     }
@@ -106,7 +116,7 @@ final class Fleet {
         for (int i = 0; i < CLIENTS; i++) {
             Weft client = cluster.client("app" + i, rackOfClient.apply(i));
             clients.add(client);
-            var builder = client.publisher().ownConnections(ownConnections);
+            var builder = publishers.apply(client.publisher()).ownConnections(ownConnections);
             for (Sender sender : Sender.open(cluster, builder, PUBLISHERS_FOR_A_BROKER * brokers.size() / CLIENTS)) {
                 sender.topic = "t" + senders.size() % CLIENTS;
                 sender.mostInFlight = inFlight;
@@ -147,7 +157,7 @@ final class Fleet {
     }
 
     private double bytesPerS(int rank) {
-        return SLOWEST_BYTES_PER_S + (FASTEST_BYTES_PER_S - SLOWEST_BYTES_PER_S) * rank / (brokers.size() - 1);
+        return evenLinks ? (SLOWEST_BYTES_PER_S + FASTEST_BYTES_PER_S) / 2 : SLOWEST_BYTES_PER_S + (FASTEST_BYTES_PER_S - SLOWEST_BYTES_PER_S) * rank / (brokers.size() - 1);
     }
 
     /** Brokers receive a batch three times. They send it twice, and once more to its reader. */

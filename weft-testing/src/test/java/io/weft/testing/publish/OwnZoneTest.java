@@ -3,6 +3,7 @@ package io.weft.testing.publish;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.LostException;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -27,12 +28,14 @@ class OwnZoneTest {
     private long publishedAbroad;
 
     @ParameterizedTest
-    @CsvSource({"0.05, false", "0.5, false", "0.5, true"})
+    @CsvSource({"0.05, false", "0.6, false", "0.6, true"})
     void onlyTheTwoCopiesCrossZones(double share, boolean ownConnections) {
+        fleet.evenOutLinks();
         Fleet.Period period = measure(client -> client % ZONES, share, ownConnections);
 
         assertThat(publishedAbroad).isLessThan(published / 20);
         assertThat(publishedAbroad + crossed.get(Service.STORE)).isLessThan(published * 205 / 100);
+        assertThat(crossed.getOrDefault(Service.FETCH, 0L)).isLessThan(published / 20);
         assertThat(period.ackP99Ms()).isLessThan(60);
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
     }
@@ -68,6 +71,28 @@ class OwnZoneTest {
         assertThat(without.ackMaxMs()).isLessThan(600);
         assertThat(publishedAbroad).isLessThan(published / 20);
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
+    }
+
+    /** From the third second on, the backlog is longer than the publishers wait. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void halfAsMuchAgainAsTheLinksAllowStillFillsThem(boolean ownConnections) {
+        fleet.evenOutLinks();
+        fleet.publishers = builder -> builder.deliveryTimeout(ofSeconds(1));
+        fleet.rackOfClient = client -> "z" + client % ZONES;
+        fleet.connect(ownConnections, Integer.MAX_VALUE);
+        fleet.offer(1.5, ofSeconds(7));
+        fleet.run(ofSeconds(3));
+
+        Fleet.Period period = fleet.run(ofSeconds(4));
+        fleet.run(ofSeconds(3));
+
+        System.out.println("overloaded: " + period);
+        assertThat(period.carried()).isGreaterThan(0.85);
+        assertThat(fleet.senders).allMatch(sender -> sender.outstanding() == 0);
+        assertThat(fleet.senders.stream().flatMap(sender -> sender.failures.stream()))
+                .isNotEmpty()
+                .allMatch(LostException.class::isInstance);
     }
 
     private Fleet.Period measure(IntUnaryOperator zoneOfClient, double share, boolean ownConnections) {
