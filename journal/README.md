@@ -61,6 +61,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Why did a crowd of readers stop the order?](readers-stop-the-order.md) | Shards loaded through a loop that readers could fill. Readers now take turns and share their scans |
 | [How are archived messages stored and read?](archive-reads.md) | Sorted by topic within sections of 8 MiB, and merged by servers that keep nothing for a reader |
 | [What grows with a cluster of 1,000 nodes?](thousand-nodes.md) | Joins are taken in lots, and new paths get time. The view stays whole, since it costs little |
+| [What fills a link among 1,000 brokers?](thousand-brokers.md) | Lanes list the topics, 16 nodes serve the index, and pushes have no limit of readers |
 | [How does the log come to use all its disks?](even-disks.md) | The leader steers a light load by each broker's share, and moves closed copies for the rest |
 | [Does placement by capacity hold on separate machines?](eight-brokers.md) | It raises the peak to 94% of the links. The tail has another cause |
 | [What holds 48 brokers back?](forty-eight-brokers.md) | They carry 4 M a second. Packets, trips in series and starved machines set the tail |

@@ -9,9 +9,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
-import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
-import io.weft.protocol.segment.Selections;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Pushes {
     private static final int TAIL_TICKS = 4;
     private static final int RETRY_TICKS = 100;
+    private static final int MOST_ASKED_AGAIN = 64;
 
     /** A reader that has only stumbled, as at its start, rests this long. The rest doubles until pushes have done well. */
     private static final int FIRST_REST_TICKS = 6;
@@ -37,6 +36,7 @@ final class Pushes {
     private final @Nullable Filter filter;
     private final PushedRecords ahead;
     private final Map<String, Link> links = new LinkedHashMap<>();
+    private int round;
     private int tailTicks;
     private int restTicks;
     private int nextRestTicks = FIRST_REST_TICKS;
@@ -69,13 +69,16 @@ final class Pushes {
 
     /** The brokers that have pushed nothing since the last call, if any other has. Under a filter that means nothing. */
     List<String> takeSilent() {
+        if (filter != null) {
+            return List.of();
+        }
         List<String> silent = new ArrayList<>();
         for (Link link : links.values()) {
             if (!link.pushed.getAndSet(false)) {
                 silent.add(link.address);
             }
         }
-        return filter == null && silent.size() < links.size() ? silent : List.of();
+        return silent.size() < links.size() ? silent : List.of();
     }
 
     void close() {
@@ -83,11 +86,15 @@ final class Pushes {
         ahead.close();
     }
 
-    /** A server that is gone, is no broker or has enough readers ends its session, and is asked again the next time. */
+    /** A server that is gone, is no broker or has enough readers ends its session, and is asked again. Very many take turns at that. */
     private void connect(List<String> servers) {
-        for (String server : servers) {
-            Link link = links.computeIfAbsent(server, Link::new);
-            link.loop.execute(link::open);
+        int turns = 1 + servers.size() / MOST_ASKED_AGAIN;
+        round++;
+        for (int i = 0; i < servers.size(); i++) {
+            if (!links.containsKey(servers.get(i)) || Math.floorMod(round + i, turns) == 0) {
+                Link link = links.computeIfAbsent(servers.get(i), Link::new);
+                link.loop.execute(link::open);
+            }
         }
     }
 
@@ -104,8 +111,6 @@ final class Pushes {
         private final String address;
         private final ReadContext worker;
         private final Loop loop;
-        private final Records checksums = new Records();
-        private final @Nullable Selections selections = filter == null ? null : new Selections();
         private final AtomicBoolean pushed = new AtomicBoolean();
         private @Nullable Session session;
 
@@ -144,11 +149,11 @@ final class Pushes {
         }
 
         private void take(long segment, int offset, ByteBuf body) {
-            int span = selections == null
-                    ? checksums.intactPrefix(body, segment, offset)
-                    : selections.check(body, segment, offset) + 1 - offset;
+            int span = filter == null
+                    ? worker.checksums.intactPrefix(body, segment, offset)
+                    : worker.selections.check(body, segment, offset) + 1 - offset;
             MalformedException.require(
-                    selections == null ? span == body.readableBytes() : span > 0 && offset >= 0, "a damaged push");
+                    filter == null ? span == body.readableBytes() : span > 0 && offset >= 0, "a damaged push");
             pushed.lazySet(true);
             ahead.put(segment, offset, span, ReadChunk.keep(body));
         }

@@ -4,7 +4,9 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.segment.Selections;
 import io.weft.protocol.time.Times;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** The connections that all readers on one loop share. Other threads may use only its loop and its load. */
 public final class ReadContext {
     static final int FEW_SERVERS = 8;
+    /** Each fetches every stored slice, from the same few replicas. */
+    public static final int MOST_INDEX_SERVERS = 16;
 
+    /** For all pushes on this loop, since a reader may have a thousand connections for them. */
+    final Selections selections = new Selections();
+
+    final Records checksums = new Records();
     private final Loop loop;
     private final Supplier<List<String>> allServers;
     private final IntSupplier lane;
@@ -88,7 +96,7 @@ public final class ReadContext {
 
     /**
      * Where in that list to begin, modulo its size. A server takes in the whole index for its first reader, however little that wants.
-     * So filtered readers keep to a quarter of the servers.
+     * So filtered readers keep to a quarter of the servers, and to few of very many.
      */
     int firstIndexServer(boolean filtered) {
         if (ranked) {
@@ -97,7 +105,8 @@ public final class ReadContext {
         int any = loop.random().nextInt(1 << 20);
         List<String> servers = zone.isEmpty() && !filtered ? List.of() : indexServers();
         List<String> near = servers.stream().filter(this::isNear).toList();
-        int choices = filtered ? Math.min(near.size(), Math.max(FEW_SERVERS, near.size() / 4)) : near.size();
+        int few = Math.max(FEW_SERVERS, Math.min(MOST_INDEX_SERVERS, near.size() / 4));
+        int choices = filtered ? Math.min(near.size(), few) : near.size();
         return near.isEmpty() ? any : servers.indexOf(near.get(any % choices));
     }
 

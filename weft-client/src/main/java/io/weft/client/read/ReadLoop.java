@@ -19,6 +19,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -291,8 +292,11 @@ public final class ReadLoop {
 
     private Consumer<Describe.Topology> learning(Runnable then) {
         return topology -> {
+            // The first take in the whole index. Where that is much, a relay has the link for it.
+            boolean isLarge = topology.servers().size() > 4 * ReadContext.MOST_INDEX_SERVERS;
             servers.set(topology.servers().stream()
                     .filter(server -> server.broker() || server.relay())
+                    .sorted(Comparator.comparing(server -> isLarge && !server.relay()))
                     .map(Describe.Server::address)
                     .toList());
             then.run();

@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * the root's answer. So the root has a topic before its first message has a position, and a conditional
  * topic gets only conditional batches.
  *
+ * <p>A lane that has to ask often fetches the names of all topics, so that the root's work does not grow with lanes times topics.
+ *
  * <p>Once the root has said that a user has no room, its new topics are refused before they are stored. That answer is good only
  * for a moment, since a node that is paused or cut off misses changes. Batches that wait keep their slots, which bounds them.
  */
@@ -32,6 +34,11 @@ final class KnownTopics {
 
     /** A request has the topics of whole batches, until it has this many. */
     private static final int TOPICS_AT_ONCE = 4096;
+
+    /** A request costs the root about as much as listing this many topics. */
+    private static final int TOPICS_FOR_A_REQUEST = 16;
+    /** A lane with a handful of topics never lists them. */
+    private static final int REQUESTS_BEFORE_LISTING = 16;
 
     /** Hears the root's answer for a batch that waited. */
     interface Listener {
@@ -62,6 +69,7 @@ final class KnownTopics {
 
     private long knownDeletion;
     private int quota;
+    private int requestsSinceListing;
     private boolean registering;
 
     KnownTopics(Cluster cluster, Listener listener) {
@@ -87,8 +95,14 @@ final class KnownTopics {
 
     private void forget() {
         TopicRegistration.TopicsDeleted deletion = cluster.view().fact(TopicRegistration.TopicsDeleted.class);
-        knownDeletion = deletion == null ? 0 : deletion.viewVersion();
-        registered.clear();
+        if (deletion != null
+                && deletion.previous() == knownDeletion
+                && !deletion.topics().isEmpty()) {
+            deletion.topics().forEach(registered::remove);
+        } else {
+            registered.clear();
+        }
+        knownDeletion = TopicRegistration.TopicsDeleted.versionIn(cluster.view());
         fullAtNs.clear();
         changes++;
     }
@@ -158,6 +172,7 @@ final class KnownTopics {
             }
             batches++;
         }
+        listIfWorthIt();
         int covered = batches;
         long changesBefore = changes;
         long nowNs = cluster.loop().nowNs();
@@ -180,6 +195,23 @@ final class KnownTopics {
                     release(user, covered, listed, all, isCurrent);
                 },
                 failure -> cluster.loop().schedule(backoff.nextNs(), this::register));
+    }
+
+    /** A list from the time of the deletion that it knows has no topic that it will not be told to forget. */
+    private void listIfWorthIt() {
+        if (++requestsSinceListing > REQUESTS_BEFORE_LISTING + registered.size() / TOPICS_FOR_A_REQUEST
+                && cluster.view().hasFormat(6)) {
+            requestsSinceListing = Integer.MIN_VALUE;
+            cluster.askRoot(
+                    new TopicRegistration.AskLiveTopics(),
+                    live -> {
+                        requestsSinceListing = 0;
+                        if (live.deletion() == knownDeletion) {
+                            live.names().forEach(topic -> registered.put(topic.intern(), false));
+                        }
+                    },
+                    failure -> requestsSinceListing = 0);
+        }
     }
 
     /** A user's batches among the first {@code covered} were asked about. Others go too, if their topics are known by now. */

@@ -18,6 +18,7 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class ShardLink implements Receiver {
     private final @Nullable Endpoint endpoint;
     private final OncePerTurn flush;
     private final Pacer pacer;
+    private final IntSupplier peers;
     private final LongArrayList deferred = new LongArrayList();
     private @Nullable Connection connection;
     private @Nullable ByteBuf frame;
@@ -66,7 +68,8 @@ final class ShardLink implements Receiver {
     private long sink;
 
     /** With no endpoint, it only keeps count of descriptors until their buckets have an owner. */
-    ShardLink(Cluster cluster, Ring ring, Listener listener, @Nullable Endpoint endpoint) {
+    ShardLink(Cluster cluster, Ring ring, Listener listener, @Nullable Endpoint endpoint, IntSupplier peers) {
+        this.peers = peers;
         this.cluster = cluster;
         this.loop = cluster.loop();
         this.ring = ring;
@@ -106,7 +109,7 @@ final class ShardLink implements Receiver {
         if (frame == null) {
             frame = connection.frame(
                     FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES + DigestHeader.BYTES));
-            pacer.setPeers(cluster.view().members().size());
+            pacer.setPeers(peers.getAsInt());
             pacer.onWork(unanswered() > 1);
             flush.request();
         }

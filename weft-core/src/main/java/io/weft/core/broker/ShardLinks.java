@@ -6,6 +6,7 @@ import io.weft.core.view.GatheredShards;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Pacer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,7 +30,7 @@ final class ShardLinks {
         this.cluster = cluster;
         this.ring = ring;
         this.listener = listener;
-        this.ownerless = new ShardLink(cluster, ring, listener, null);
+        this.ownerless = new ShardLink(cluster, ring, listener, null, this::peers);
         Arrays.fill(byBucket, ownerless);
         all.add(ownerless);
     }
@@ -61,11 +62,17 @@ final class ShardLinks {
         generations.forEach((endpoint, there) -> {
             Owner owner = new Owner(there, endpoint);
             ShardLink link = byOwner.get(owner);
-            current.put(owner, link != null ? link : new ShardLink(cluster, ring, listener, endpoint));
+            current.put(owner, link != null ? link : new ShardLink(cluster, ring, listener, endpoint, this::peers));
         });
         if (!current.equals(byOwner)) {
             changeOwners(view, current);
         }
+    }
+
+    /** About how many brokers one owner hears from. Publishers of a shard keep to its part of them, or their rack's. */
+    private int peers() {
+        int members = cluster.view().members().size();
+        return Math.min(members, Math.max(Pacer.USUAL_PEERS, members / Math.max(1, byOwner.size())));
     }
 
     private void changeOwners(ClusterView view, Map<Owner, ShardLink> current) {

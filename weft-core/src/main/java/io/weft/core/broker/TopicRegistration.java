@@ -51,6 +51,18 @@ public final class TopicRegistration {
         }
     }
 
+    /** For a lane that would otherwise register many topics one by one. */
+    @Tag(0x70C1A0F1)
+    public record AskLiveTopics() implements Request<LiveTopics> {
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
+
+    /** The topics that take plain batches, as of a time when the last {@link TopicsDeleted} had this version, or 0. */
+    public record LiveTopics(long deletion, List<String> names) {}
+
     /** Fails unless a broker has heard of a {@link TopicsDeleted}, and its shards have answered for the batches that it accepted before. */
     @Tag(0x70C1A026)
     public record AskDrained(long viewVersion, long[] topics) implements Request<Drained> {
@@ -67,9 +79,29 @@ public final class TopicRegistration {
         }
     }
 
-    /** A fact of the view, by which nodes notice that what they know of the topics is out of date. */
+    /**
+     * A fact of the view, by which nodes notice that what they know of the topics is out of date.
+     *
+     * @param topics all that were deleted since the fact had the version {@code previous}, or none if it does not say
+     */
     @Tag(0xAF734E35)
-    public record TopicsDeleted(long viewVersion) {
+    public record TopicsDeleted(
+            long viewVersion, @Added long previous, @Added List<String> topics) {
+        private static final int MOST_NAMED = 64;
+
+        /** The next fact after this view's. */
+        public static TopicsDeleted of(ClusterView view, List<String> topics) {
+            return view.hasFormat(6) && topics.size() <= MOST_NAMED
+                    ? new TopicsDeleted(view.version(), versionIn(view), topics)
+                    : new TopicsDeleted(view.version(), 0, List.of());
+        }
+
+        /** It is 0 before the first deletion. */
+        public static long versionIn(ClusterView view) {
+            TopicsDeleted latest = view.fact(TopicsDeleted.class);
+            return latest == null ? 0 : latest.viewVersion;
+        }
+
         /** Runs a task now, and after each deletion. */
         public static void follow(Cluster cluster, Runnable task) {
             task.run();

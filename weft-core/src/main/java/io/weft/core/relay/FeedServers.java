@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.client.read.ReadContext;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
@@ -92,6 +93,15 @@ record FeedServers(ClusterView view, int copies) {
                 .filter(usable)
                 .toList();
         return above.isEmpty() ? null : above.get((above.size() - 1) / FAN_OUT);
+    }
+
+    /** Those that filtered readers with no zone keep to in a large cluster. */
+    List<String> fewIndexServers() {
+        return Stream.concat(serving(Role.RELAY), serving(Role.BROKER))
+                .map(Member::address)
+                .distinct()
+                .limit(ReadContext.MOST_INDEX_SERVERS)
+                .toList();
     }
 
     /** Those that may be writing, and so pushing. */

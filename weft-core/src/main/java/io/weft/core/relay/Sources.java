@@ -140,10 +140,15 @@ final class Sources {
     /**
      * A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. Its
      * last resort is the top of the tree, which has them anyway. If it were its own index, an election would have every
-     * server fetch all recent epochs at once.
+     * server fetch all recent epochs at once. In a very large cluster, too many nodes are above some server, and so it joins the clients.
      */
     private static List<String> indexServers(Cluster cluster) {
         ClusterView view = cluster.view();
+        if (view.members().size() > Tree.FANOUT * Tree.FANOUT) {
+            List<String> few = new ArrayList<>(FeedServers.of(view, 0).fewIndexServers());
+            Collections.rotate(few, cluster.self().id());
+            return few;
+        }
         List<Member> ancestors = Tree.ancestors(view, cluster.self().id());
         if (ancestors.isEmpty()) {
             return List.of(cluster.self().address());

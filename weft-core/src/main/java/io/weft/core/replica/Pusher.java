@@ -55,13 +55,11 @@ public final class Pusher {
     /** A reader has reserved no memory for a push, and a node may run hundreds of filtered ones. */
     private static final int MAX_ITEM_BYTES = 1 << 20;
 
-    private static final int MAX_FILTERED_READERS = 1024;
-
     /** Less than the two syncs that lie between a push and its order, however near the nodes are. */
     private static final long LEAST_SLACK_NS = 1_500_000;
 
     private final Semaphore fullPlaces;
-    private final Semaphore filteredPlaces;
+    private final boolean pushes;
     private final MemoryShare filters;
     private final MemoryShare unsent;
     private final Accounts accounts;
@@ -75,7 +73,7 @@ public final class Pusher {
     public Pusher(Host host) {
         int fullReaders = host.settings().get(StoreSettings.PUSH_READERS);
         this.fullPlaces = new Semaphore(fullReaders);
-        this.filteredPlaces = new Semaphore(fullReaders == 0 ? 0 : MAX_FILTERED_READERS);
+        this.pushes = fullReaders > 0;
         this.filters = host.memory().share(MemoryUse.FILTERS);
         this.unsent = host.memory().share(MemoryUse.UNSENT_FRAMES);
         this.accounts = host.accounts();
@@ -169,9 +167,7 @@ public final class Pusher {
 
         void addFiltered(Session session, Filter filter) {
             remove(session);
-            if (!mayReadAll(session) || !filteredPlaces.tryAcquire()) {
-                session.close();
-            } else if (filters.tryTake(filter.memoryBytes())) {
+            if (pushes && mayReadAll(session) && filters.tryTake(filter.memoryBytes())) {
                 Audience audience = audiences.computeIfAbsent(filter, Audience::new);
                 if (audience.sessions.isEmpty()) {
                     table.add(audience, filter);
@@ -180,7 +176,6 @@ public final class Pusher {
                 filtered.put(session, audience);
                 hasReaders = true;
             } else {
-                filteredPlaces.release();
                 session.close();
             }
         }
@@ -197,7 +192,6 @@ public final class Pusher {
                     audiences.remove(audience.filter);
                 }
                 filters.giveBack(audience.filter.memoryBytes());
-                filteredPlaces.release();
             }
             hasReaders = !full.isEmpty() || !filtered.isEmpty();
         }

@@ -91,7 +91,7 @@ public final class OldTopicList implements SummaryTable.TopicList {
         List<String> deleted =
                 command.topics.stream().filter(Topics::isValid).filter(forget).toList();
         if (topics.removeAll(Set.copyOf(deleted))) {
-            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+            root.change(ViewChange.FactSet.of(TopicsDeleted.of(root.view(), List.of())));
         }
         return new ListTopics.Names(deleted);
     }

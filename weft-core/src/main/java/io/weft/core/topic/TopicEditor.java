@@ -66,7 +66,7 @@ final class TopicEditor {
             throw new Refusal(TopicRegistry.UNSETTLED.code(), TopicRegistry.UNSETTLED.message());
         }
         List<Refused> refused = new ArrayList<>();
-        boolean deletes = false;
+        List<String> deleted = new ArrayList<>();
         for (int i = 0; i < changes.size(); i++) {
             try {
                 Topic changed = changed(changes.get(i));
@@ -80,14 +80,16 @@ final class TopicEditor {
                                 changes.get(i) instanceof TopicChange.DeleteEmpty);
                     }
                     put(changed);
-                    deletes |= changed.isDeleted();
+                    if (changed.isDeleted()) {
+                        deleted.add(changed.name());
+                    }
                 }
             } catch (TopicChangeRefused refusal) {
                 refused.add(new Refused(i, refusal.reason, String.valueOf(refusal.getMessage())));
             }
         }
-        if (deletes) {
-            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+        if (!deleted.isEmpty()) {
+            root.change(ViewChange.FactSet.of(TopicsDeleted.of(root.view(), deleted)));
         }
         return new Refusals(refused);
     }

@@ -108,6 +108,17 @@ public final class TopicRegistry implements RootPart {
     @Tag(0x70C1A024)
     public record ReviveTopic(String name, long version) implements Request<Done>, Upgrade.Format4 {}
 
+    /** For a node that has no copy of the table. */
+    @Tag(0x70C1A0F2)
+    record AskRecords(List<String> topics) implements Request<Records> {
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
+
+    record Records(List<Topic> found) {}
+
     @Tag(0x70C1A025)
     record SettleDeletions(List<Settlement> topics) implements Request<Done>, Upgrade.Format5 {}
 
@@ -210,6 +221,18 @@ public final class TopicRegistry implements RootPart {
         requests.command(SettleDeletions.class, this::settle);
         requests.query(ListTopics.class, this::list);
         requests.query(
+                AskRecords.class,
+                ask -> new Records(ask.topics.stream()
+                        .flatMap(name -> Stream.ofNullable(find(name)))
+                        .toList()));
+        requests.query(
+                TopicRegistration.AskLiveTopics.class,
+                ask -> new TopicRegistration.LiveTopics(
+                        TopicRegistration.TopicsDeleted.versionIn(root.view()),
+                        names().topics().stream()
+                                .filter(name -> !isConditional(name))
+                                .toList()));
+        requests.query(
                 AskTopics.class,
                 ask -> store().page(
                                 ask, root.end(), root.nextEpoch(), root.view().fact(Rebased.class)));
@@ -220,7 +243,7 @@ public final class TopicRegistry implements RootPart {
     @Override
     public void onCutLoaded(boolean changed) {
         if (changed) {
-            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+            root.change(ViewChange.FactSet.of(TopicsDeleted.of(root.view(), List.of())));
         }
     }
 

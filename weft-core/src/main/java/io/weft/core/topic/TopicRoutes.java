@@ -18,6 +18,8 @@ import io.weft.core.topic.TopicRegistry.AdoptTopics;
 import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;
 import io.weft.core.topic.TopicRegistry.EditTopics;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Tree;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Backoff;
@@ -49,12 +51,14 @@ import org.jspecify.annotations.Nullable;
 /** Has any node show and change topics, on its front's loop. The node that leads the root also has it adopt them. */
 public final class TopicRoutes {
     private static final int DESCRIBED_AT_ONCE = 64;
+    private static final int MOST_ASKED_BY_NAME = 32;
 
     private final Settings own;
     private final EarlierFloors floors = new EarlierFloors();
     private final Backoff backoff = new Backoff(Times.LONGEST_BACKOFF_NS / 256, Times.LONGEST_BACKOFF_NS);
     private @Nullable ShardRouter router;
     private @Nullable TopicFollower follower;
+    private int askedByName;
     private boolean adopting;
 
     private TopicRoutes(Settings own) {
@@ -96,18 +100,16 @@ public final class TopicRoutes {
             }
             return;
         }
-        TopicFollower table = follower = follower == null
-                ? new TopicFollower((ask, onPage, onFailure) -> page(cluster, ask, onPage, onFailure))
-                : follower;
         // Readers of release 0.5 would apply floors that do not reach them yet.
         boolean knowsReach = reply.session().connection().peerRelease() >= 6;
-        table.sync(
-                () -> reply.send(new Described(
-                        request.topics().stream()
-                                .distinct()
-                                .filter(topic -> maySee(reply, topic))
-                                .map(table::topic)
-                                .filter(Objects::nonNull)
+        find(
+                cluster,
+                request.topics().stream()
+                        .distinct()
+                        .filter(topic -> maySee(reply, topic))
+                        .toList(),
+                found -> reply.send(new Described(
+                        found.stream()
                                 .filter(topic -> !request.onlyWithFloors()
                                         || topic.highestFloor()
                                                 > (topic.settings().outlivesLog()
@@ -118,6 +120,39 @@ public final class TopicRoutes {
                         new long[0],
                         cluster.view().hasFormat(6))),
                 reply::fail);
+    }
+
+    /** The leader would send the whole table to each of many nodes. So there, one that is asked little keeps no copy. */
+    private void find(Cluster cluster, List<String> names, Consumer<List<Topic>> onFound, Consumer<Failure> onFailure) {
+        ClusterView view = cluster.view();
+        int count = Math.max(1, names.size());
+        if (follower == null
+                && askedByName + count <= MOST_ASKED_BY_NAME
+                && Tree.mayBeLarge(view)
+                && view.hasFormat(6)
+                && TopicRegistry.isAdopted(view)) {
+            askedByName += count;
+            cluster.askRoot(
+                    new TopicRegistry.AskRecords(names),
+                    records -> {
+                        askedByName -= count;
+                        onFound.accept(records.found());
+                    },
+                    failure -> {
+                        askedByName -= count;
+                        onFailure.accept(failure);
+                    });
+            return;
+        }
+        TopicFollower table = follower = follower == null
+                ? new TopicFollower((ask, onPage, onRefused) -> page(cluster, ask, onPage, onRefused))
+                : follower;
+        table.sync(
+                () -> onFound.accept(names.stream()
+                        .map(table::topic)
+                        .filter(Objects::nonNull)
+                        .toList()),
+                onFailure);
     }
 
     private void page(Cluster cluster, AskTopics ask, Reply<Page> reply) {

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The bytes of one file, in the page cache and on the medium. A page is shared between the two until it is written or
- * damaged, and a page of zeros takes no memory.
+ * damaged, and the zeros at the end of one that is written whole take no memory.
  */
 final class SimFile {
     private static final int PAGE_BYTES = 4096;
@@ -33,8 +33,8 @@ final class SimFile {
             int length = Math.min(PAGE_BYTES - start, bytes.readableBytes() - done);
             byte[] page = writablePage(index);
             bytes.getBytes(bytes.readerIndex() + done, page, start, length);
-            if (length == PAGE_BYTES && Arrays.equals(page, ZEROS)) {
-                pages[index] = ZEROS;
+            if (length == PAGE_BYTES) {
+                pages[index] = trimmed(page);
             }
             done += length;
         }
@@ -51,7 +51,7 @@ final class SimFile {
             if (spoiled.get(index)) {
                 throw new IOException("Input/output error");
             }
-            into.writeBytes(page(cached || dirty.get(index) ? pages : synced, index), start, piece);
+            into.writeBytes(whole(page(cached || dirty.get(index) ? pages : synced, index)), start, piece);
             done += piece;
         }
         return total;
@@ -114,7 +114,7 @@ final class SimFile {
                 pages[index] = new byte[PAGE_BYTES];
                 random.nextBytes(pages[index]);
             } else if (pages[index] != old) {
-                pages[index] = tear(old, pages[index], survival, random);
+                pages[index] = tear(whole(old), whole(pages[index]), survival, random);
             }
         }
         long written = size;
@@ -143,7 +143,7 @@ final class SimFile {
         int index = (int) (offset / PAGE_BYTES);
         for (byte[][] version : underCache ? new byte[][][] {synced} : new byte[][][] {pages, synced}) {
             if (index < version.length) {
-                version[index] = version[index].clone();
+                version[index] = Arrays.copyOf(version[index], PAGE_BYTES);
                 version[index][(int) (offset % PAGE_BYTES)] ^= (byte) (1 << bit);
             }
         }
@@ -152,7 +152,7 @@ final class SimFile {
     /** The offset after the last byte that is not zero. */
     long usedBytes() {
         for (int index = pages.length - 1; index >= 0; index--) {
-            for (int at = PAGE_BYTES - 1; pages[index] != ZEROS && at >= 0; at--) {
+            for (int at = pages[index].length - 1; pages[index] != ZEROS && at >= 0; at--) {
                 if (pages[index][at] != 0) {
                     return (long) index * PAGE_BYTES + at + 1;
                 }
@@ -176,11 +176,23 @@ final class SimFile {
         if (index >= pages.length) {
             pages = grow(pages, Math.max(index + 1, pages.length * 2));
         }
-        if (!dirty.get(index) || pages[index] == ZEROS) {
-            pages[index] = pages[index].clone();
+        if (!dirty.get(index) || pages[index] == ZEROS || pages[index].length < PAGE_BYTES) {
+            pages[index] = Arrays.copyOf(pages[index], PAGE_BYTES);
             dirty.set(index);
         }
         return pages[index];
+    }
+
+    private static byte[] trimmed(byte[] page) {
+        int length = PAGE_BYTES;
+        while (length > 0 && Arrays.equals(page, length - SECTOR_BYTES, length, ZEROS, 0, SECTOR_BYTES)) {
+            length -= SECTOR_BYTES;
+        }
+        return length == 0 ? ZEROS : length == PAGE_BYTES ? page : Arrays.copyOf(page, length);
+    }
+
+    private static byte[] whole(byte[] page) {
+        return page.length == PAGE_BYTES ? page : Arrays.copyOf(page, PAGE_BYTES);
     }
 
     private static byte[] page(byte[][] version, int index) {

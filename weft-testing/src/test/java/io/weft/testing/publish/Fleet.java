@@ -157,7 +157,9 @@ final class Fleet {
     }
 
     private double bytesPerS(int rank) {
-        return evenLinks ? (SLOWEST_BYTES_PER_S + FASTEST_BYTES_PER_S) / 2 : SLOWEST_BYTES_PER_S + (FASTEST_BYTES_PER_S - SLOWEST_BYTES_PER_S) * rank / (brokers.size() - 1);
+        return evenLinks
+                ? (SLOWEST_BYTES_PER_S + FASTEST_BYTES_PER_S) / 2
+                : SLOWEST_BYTES_PER_S + (FASTEST_BYTES_PER_S - SLOWEST_BYTES_PER_S) * rank / (brokers.size() - 1);
     }
 
     /** Brokers receive a batch three times. They send it twice, and once more to its reader. */
