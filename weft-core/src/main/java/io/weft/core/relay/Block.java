@@ -37,6 +37,10 @@ final class Block {
     private final short[] slots;
 
     private final Map<String, Holders> directory = new HashMap<>();
+
+    /** The items that hold several topics. */
+    private final BitSet mixed = new BitSet();
+
     private int entries;
 
     /** The items that hold a topic. */
@@ -55,6 +59,7 @@ final class Block {
         for (int item = 0; item < count; item++) {
             offsets[item + 1] = Chunks.nextItem(items, offsets[item]);
             slots[item] = (short) Tags.slotPartOf(wrap(item, batch));
+            mixed.set(item, batch.topicCount() > 1);
             for (int topic = 0; topic < batch.topicCount(); topic++) {
                 list(batch.topicName(topic), item);
             }
@@ -120,6 +125,12 @@ final class Block {
                 found.set(item, slots[item] == Tags.ANY || filter.slots().has(slots[item] - 1));
             }
         }
+    }
+
+    /** For an item that was found for a filter: whether the directory alone shows that all its messages pass. */
+    boolean passesWhole(int item, Filter filter) {
+        return (filter.topics().isEmpty() || !mixed.get(item))
+                && (slots[item] != Tags.ANY || filter.slots().equals(Slots.ALL));
     }
 
     private void mark(String topic, BitSet found) {

@@ -23,8 +23,10 @@ import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +49,16 @@ final class FeedLane {
     /** A pull that is cancelled at once must not have begun to read, since replicas would keep its filter for a minute. */
     private static final long SETTLE_NS = FeedMessages.HEARTBEAT_NS / 50;
 
+    /** The loop beats so many times in a heartbeat. It says nothing to a pull that has had a frame within the last of those. */
+    private static final int QUIET_BEATS = 2;
+
     private final Loop loop;
     private final Cohorts cohorts;
     private final MemoryShare filters;
     private final Throttle quotas;
     private final Counter sentBytes;
+    private final Set<Session> beating = new LinkedHashSet<>();
+    private long beats;
     private long turns;
 
     FeedLane(Loop loop, Head head, MemoryShare filters, Throttle quotas, Counter sentBytes) {
@@ -106,7 +113,7 @@ final class FeedLane {
         }
         Served pull = new Served(session, open);
         peer.pulls.put(open.pull(), pull);
-        keepBeating(session, peer);
+        keepBeating(session);
         pull.settling = loop.schedule(open.filter().isAll() ? 0 : SETTLE_NS, () -> {
             pull.settling = null;
             pull.pump();
@@ -117,24 +124,31 @@ final class FeedLane {
         return open.filter().memoryBytes() + (open.filter().isAll() ? 0 : FILTERED_PULL_BYTES);
     }
 
-    private void keepBeating(Session session, Peer peer) {
-        if (!peer.beating && !peer.pulls.isEmpty()) {
-            peer.beating = true;
-            loop.schedule(FeedMessages.HEARTBEAT_NS, () -> beat(session, peer));
+    private void keepBeating(Session session) {
+        if (beating.isEmpty()) {
+            loop.schedule(FeedMessages.HEARTBEAT_NS / QUIET_BEATS, this::beatAll);
+        }
+        beating.add(session);
+    }
+
+    /** One timer serves all sessions, since each would wake the loop. */
+    private void beatAll() {
+        beats++;
+        List.copyOf(beating).forEach(session -> beat(session, peer(session)));
+        beating.removeIf(session -> peer(session).pulls.isEmpty());
+        if (!beating.isEmpty()) {
+            loop.schedule(FeedMessages.HEARTBEAT_NS / QUIET_BEATS, this::beatAll);
         }
     }
 
     private void beat(Session session, Peer peer) {
-        peer.beats++;
         for (Served pull : peer.pulls.values()) {
-            boolean hasNews = pull.sentPosition < pull.position;
-            boolean isSilent = pull.creditBytes > 0 && peer.beats > peer.spokenBeat;
+            boolean hasNews = pull.sentPosition < pull.position && pull.isQuiet();
+            boolean isSilent = pull.creditBytes > 0 && beats - peer.spokenBeat >= QUIET_BEATS;
             if ((hasNews || isSilent) && session.connection().isWritable()) {
                 pull.sendRange();
             }
         }
-        peer.beating = false;
-        keepBeating(session, peer);
     }
 
     private static void with(Session session, int id, Consumer<Served> action) {
@@ -151,13 +165,11 @@ final class FeedLane {
     private static final class Peer {
         final Map<Integer, Served> pulls = new HashMap<>();
         final TreeSet<Served> blocked = new TreeSet<>(Comparator.comparingLong(pull -> pull.lastTurn));
-        long beats;
 
         /** Any chunk shows that the server lives, so a heartbeat is due only that long after the last one. */
         long spokenBeat;
 
         long waitingBeat;
-        boolean beating;
     }
 
     /** One open pull. */
@@ -171,6 +183,7 @@ final class FeedLane {
         private Reservation room = Reservation.NONE;
         private long position;
         private long sentPosition;
+        private long spokenBeat = beats;
         private long creditBytes;
         /** What its user's quota lets it send of the pieces that it has asked for. */
         private long turnBytes;
@@ -285,6 +298,10 @@ final class FeedLane {
             return room.isGranted();
         }
 
+        boolean isQuiet() {
+            return beats - spokenBeat >= QUIET_BEATS;
+        }
+
         private boolean isOpen() {
             return peer(session).pulls.get(open.pull()) == this;
         }
@@ -293,8 +310,8 @@ final class FeedLane {
         @Override
         public void onProgress() {
             Peer peer = peer(session);
-            if (peer.waitingBeat != peer.beats) {
-                peer.waitingBeat = peer.beats;
+            if (peer.waitingBeat != beats) {
+                peer.waitingBeat = beats;
                 session.connection().sayWaiting();
             }
         }
@@ -309,9 +326,9 @@ final class FeedLane {
             turnBytes = hasTurn ? quotas.turnBytes(user) : 0;
             missedBytes = 0;
             try {
-                if (answer.end() == position) {
+                if (answer.end() == position && isQuiet()) {
                     sendRange();
-                } else if (!hasTurn) {
+                } else if (answer.end() != position && !hasTurn) {
                     missedBytes = select(answer).items().readableBytes();
                 }
                 boolean hasRoom = true;
@@ -343,7 +360,7 @@ final class FeedLane {
             position = piece.end();
             if (piece.count() > 0 || position == open.to()) {
                 session.connection()
-                        .send(header(piece.count(), bytes), piece.items().retainedSlice());
+                        .send(header(piece.count(), bytes), piece.items().retainedSlice(), piece.crc());
                 session.connection().releaseWhenSent(room);
                 room = Reservation.NONE;
                 lastTurn = ++turns;
@@ -357,8 +374,8 @@ final class FeedLane {
 
         /** Begins the frame that covers all up to the pull's position, and charges for it. */
         private ByteBuf header(int items, int itemBytes) {
-            Peer peer = peer(session);
-            peer.spokenBeat = peer.beats;
+            spokenBeat = beats;
+            peer(session).spokenBeat = beats;
             ByteBuf frame = session.connection().frame(FrameType.CHUNK, Chunks.HEADER_BYTES);
             Chunks.writeHeader(frame, new Chunks.Header(open.pull(), sentPosition, position, items));
             sentBytes.increment(itemBytes + Chunks.HEADER_BYTES);

@@ -30,7 +30,7 @@ final class Head {
     private static final int MOST_BUFFER_BYTES = 16 << 20;
     private static final int LEAST_BUFFER_BYTES = 256 << 10;
     private static final int ANSWER_BYTES = 1 << 20;
-    private static final long LONGEST_REST_NS = FeedMessages.HEARTBEAT_NS / 16;
+    private static final long LONGEST_REST_NS = FeedMessages.HEARTBEAT_NS / 10;
 
     /** A reader that has left may soon be back, so a stripe is narrowed only this often. */
     private static final int NARROWING_BEATS = 30;

@@ -50,7 +50,7 @@ final class Selector {
     /** Returns a new reference to items, for a range that begins at {@code from} and is not empty. One of the blocks must hold that. */
     Piece select(List<Block> blocks, long from, long to, Filter filter, Principal reader, int enoughBytes)
             throws IOException {
-        boolean wantsAll = filter.isAll() && reader.mayAll(Principal.Right.READ);
+        boolean mayReadAll = reader.mayAll(Principal.Right.READ);
         int count = 0;
         long plainBytes = 0;
         long lastPosition = -1;
@@ -68,7 +68,9 @@ final class Selector {
                     return finish(from, Math.max(end, block.position(item)), count);
                 } else if (block.position(item) > lastPosition) {
                     lastPosition = block.position(item);
-                    int added = wantsAll ? addWhole(block, item) : add(block, item, filter, reader);
+                    int added = mayReadAll && block.passesWhole(item, filter)
+                            ? addWhole(block, item)
+                            : add(block, item, filter, reader);
                     count += Math.min(added, 1);
                     plainBytes += added;
                 }
@@ -137,8 +139,8 @@ final class Selector {
     }
 
     private Piece finish(long from, long end, int count) {
-        Piece piece =
-                new Piece(from, end, count, out != null ? out : lent.retainedSlice(lentStart, lentEnd - lentStart));
+        ByteBuf items = out != null ? out : lent.retainedSlice(lentStart, lentEnd - lentStart);
+        Piece piece = new Piece(from, end, count, items, checksums.crc(Records.view(items), 0, items.writerIndex()));
         out = null;
         lent = Unpooled.EMPTY_BUFFER;
         lentStart = 0;

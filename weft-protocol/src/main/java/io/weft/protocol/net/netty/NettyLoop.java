@@ -171,7 +171,7 @@ public final class NettyLoop implements Loop {
                             && !Thread.currentThread().isInterrupted();
                     tookNs = nowNs() - beganNs) {
                 // While frames come often, timers run with them. No interrupt ends the wait itself.
-                io.serve(Baton.BRIEF_NS - tookNs, Math.min(Times.TICK_NS, timeoutNs - tookNs));
+                io.serve(2 * Baton.BRIEF_NS - tookNs, Math.min(Times.TICK_NS, timeoutNs - tookNs));
                 endTurn();
             }
         } finally {
