@@ -33,6 +33,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How soon should Weft act on a silent or slow node?](failure-detection.md) | Cheap reactions come early, on suspicion. Only the verdict waits for the whole timeout. A node that all voters find slow hands over |
 | [How does Weft notice a link that passes pings, but not work?](stalled-work.md) | The node whose work stalls tries the link with a full-sized frame, and reports through a voter |
 | [What does a writer do about a slow replica?](slow-replicas.md) | It writes what is overdue to a spare segment too, and leaves a replica that keeps losing |
+| [Where does a failover's time go?](failover-phases.md) | To the detection and the backlog in the simulator, and to cold code on busy cores. A lost zone no longer stops the storing |
 | [Can one judge of progress replace five?](one-judge.md) | Four share one rule. Their evidence and remedies differ, and the fifth judges links |
 | [Can the stall of a new owner, leader or restarted node be warmed away?](cold-code.md) | Not by enough. Preloading, a class archive and a rehearsal were all left out |
 | [How does a running cluster change its formats?](upgrades.md) | By one committed switch, once every member runs the new release |

@@ -10,6 +10,14 @@ The election took 3.4 s. The next leader had to load its code on the same starve
 **Fix.** A watcher allows its peers a quarter of the time that it has itself lost in the last 15 s, up to eight timeouts, counted in its own ticks. That holds for elections, verdicts and the move of a silent shard.
 Each stall counts for no more than the third longest, so one long pause changes nothing. With fewer than eight stalls, voters are as patient as before.
 
+| The same run on real nodes, on a busy machine | Longest stall | New leaders |
+| --- | --- | --- |
+| Before | 9.0 and 20.7 s | 2 and 3 |
+| Before, with timeouts of 10 s | 3.0 s | 0 |
+| After | 4.9 and 7.5 s | 0 |
+
+The machine's load average was 90 to 100 for 9.0 and 3.0 s, and 120 to 160 for the others. What remains is the backlog: the work did not fit. Nothing was lost in any.
+
 **Test.** `StarvedVotersTest.nothingMovesForAStallOfSecondsWhileAllKeepRunningLate`.
 
 **Cost.** While its watchers are starved, and for up to 15 s after, a frozen node is replaced later. One whose process has ended is replaced at once.
