@@ -63,8 +63,12 @@ final class Refusals {
     private static Errors retried(AbstractRequest request) {
         return switch (request.apiKey()) {
             case FETCH, OFFSET_FOR_LEADER_EPOCH, DESCRIBE_PRODUCERS -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case OFFSET_COMMIT, OFFSET_DELETE, LIST_GROUPS, LIST_TRANSACTIONS, DESCRIBE_TRANSACTIONS ->
-                Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            case OFFSET_COMMIT,
+                    TXN_OFFSET_COMMIT,
+                    OFFSET_DELETE,
+                    LIST_GROUPS,
+                    LIST_TRANSACTIONS,
+                    DESCRIBE_TRANSACTIONS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
             default -> Errors.REQUEST_TIMED_OUT;
         };
     }

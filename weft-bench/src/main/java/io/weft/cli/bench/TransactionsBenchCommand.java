@@ -21,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code weft bench transactions}: workers that copy a topic in a closed loop. Latency is that of the call to commit. */
+/** {@code weft bench transactions}: workers that copy a topic in a closed loop. Latency is that of the call to commit, or with Kafka's clients of the whole transaction. */
 @Command(
         name = "transactions",
         description = "Times workers that copy a new topic in transactions, checks the copy, and prints JSON.")
@@ -57,10 +59,18 @@ public final class TransactionsBenchCommand implements Callable<Integer> {
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Before those, and not timed. Default: 10.")
     private int warmup = 10;
 
+    @Option(
+            names = "--kafka",
+            paramLabel = "HOST:PORT[,...]",
+            description = "Drive these brokers with Kafka's clients.")
+    private String kafka = "";
+
     private final String topic = "transactions-" + System.currentTimeMillis();
     private final Histogram micros = new ConcurrentHistogram(3);
     private final LongAdder copied = new LongAdder();
     private final LongAdder aborted = new LongAdder();
+    private long timedFromNs;
+    private volatile long lastCommitNs;
 
     record Report(long commits, long commitsPerS, Result.Latency commitMs, long aborted, long violations) {}
 
@@ -70,24 +80,56 @@ public final class TransactionsBenchCommand implements Callable<Integer> {
                 workers > 0 && workers <= Slots.COUNT && messages > 0 && input > 0 && seconds > 0 && warmup >= 0,
                 "--workers must be from 1 to " + Slots.COUNT + ", and --messages, --input and --seconds above zero");
         UsageException.require(size >= Integer.BYTES && size < 1 << 20, "--size must be from 4 to 1048575");
+        Report report = kafka.isEmpty() ? runWeft() : runKafka();
+        System.out.println(Results.JSON.writeValueAsString(report));
+        return report.violations == 0 ? 0 : 1;
+    }
+
+    private Report runWeft() throws IOException {
         try (Weft weft = server.connect()) {
             long from = fill(weft);
             long end = weft.log().bounds().end();
-            long timedFromNs = System.nanoTime() + warmup * Interval.SECOND_NS;
-            IntStream.range(0, workers)
-                    .mapToObj(number -> CompletableFuture.runAsync(
-                            () -> work(weft, number, from, end, timedFromNs), task -> new Thread(task).start()))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            long commits = micros.getTotalCount();
-            Report report = new Report(
-                    commits,
-                    commits * Interval.SECOND_NS / Math.max(1, System.nanoTime() - timedFromNs),
-                    Result.Latency.of(micros),
-                    aborted.sum(),
-                    violations(weft, end));
-            System.out.println(Results.JSON.writeValueAsString(report));
-            return report.violations == 0 ? 0 : 1;
+            return run(number -> work(weft, number, from, end), action -> forEachCopied(weft, end, action));
+        }
+    }
+
+    private Report runKafka() {
+        KafkaCopiers copiers = new KafkaCopiers(kafka, topic, workers);
+        copiers.fill(input, size);
+        return run(
+                number -> copiers.work(number, messages, () -> hasTime() && copied.sum() < input, this::onCommitted),
+                copiers::forEachCopied);
+    }
+
+    /** A violation is a message that is in the copy twice, or a difference between its size and what commits have acknowledged. */
+    private Report run(IntConsumer worker, Consumer<IntConsumer> forEachCopied) {
+        timedFromNs = System.nanoTime() + warmup * Interval.SECOND_NS;
+        IntStream.range(0, workers)
+                .mapToObj(number ->
+                        CompletableFuture.runAsync(() -> worker.accept(number), task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        long commits = micros.getTotalCount();
+        long perS = commits * Interval.SECOND_NS / Math.max(1, lastCommitNs - timedFromNs);
+        BitSet seen = new BitSet(input);
+        LongAdder found = new LongAdder();
+        forEachCopied.accept(number -> {
+            seen.set(number);
+            found.increment();
+        });
+        long violations = found.sum() - seen.cardinality() + Math.abs(found.sum() - copied.sum());
+        return new Report(commits, perS, Result.Latency.of(micros), aborted.sum(), violations);
+    }
+
+    private boolean hasTime() {
+        return System.nanoTime() - timedFromNs < seconds * Interval.SECOND_NS;
+    }
+
+    private void onCommitted(int count, long startNs) {
+        copied.add(count);
+        lastCommitNs = System.nanoTime();
+        if (startNs - timedFromNs >= 0) {
+            micros.recordValue((System.nanoTime() - startNs) / 1000);
         }
     }
 
@@ -110,7 +152,7 @@ public final class TransactionsBenchCommand implements Callable<Integer> {
         return from;
     }
 
-    private void work(Weft weft, int number, long from, long end, long timedFromNs) {
+    private void work(Weft weft, int number, long from, long end) {
         ReaderBuilder member = weft.reader()
                 .topics(topic)
                 .group(topic)
@@ -121,14 +163,11 @@ public final class TransactionsBenchCommand implements Callable<Integer> {
                         .timeout(Duration.ofHours(1))
                         .open();
                 Reader reader = member.open()) {
-            while (System.nanoTime() - timedFromNs < seconds * Interval.SECOND_NS && !reader.isFinished()) {
+            while (hasTime() && !reader.isFinished()) {
                 try (Transaction transaction = worker.begin(reader)) {
                     copy(reader, transaction);
                     long startNs = System.nanoTime();
-                    copied.add(transaction.commit().messages());
-                    if (startNs - timedFromNs >= 0) {
-                        micros.recordValue((System.nanoTime() - startNs) / 1000);
-                    }
+                    onCommitted(transaction.commit().messages(), startNs);
                 } catch (TransactionAbortedException e) {
                     aborted.increment();
                 }
@@ -144,19 +183,15 @@ public final class TransactionsBenchCommand implements Callable<Integer> {
         }
     }
 
-    /** Messages that are in the copy twice, and the difference between its size and what commits have acknowledged. */
-    private long violations(Weft weft, long from) {
-        BitSet seen = new BitSet(input);
-        long found = 0;
+    private void forEachCopied(Weft weft, long from, IntConsumer action) {
         try (Reader reader =
                 weft.reader().topics(topic + "-copy").from(from).untilEnd().open()) {
             while (!reader.isFinished()) {
-                found += reader.poll(Duration.ofSeconds(1), view -> {
+                reader.poll(Duration.ofSeconds(1), view -> {
                     ByteBuffer value = Objects.requireNonNull(view.value());
-                    seen.set(value.getInt(value.position()));
+                    action.accept(value.getInt(value.position()));
                 });
             }
         }
-        return found - seen.cardinality() + Math.abs(found - copied.sum());
     }
 }

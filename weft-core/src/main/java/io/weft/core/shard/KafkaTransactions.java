@@ -168,20 +168,20 @@ final class KafkaTransactions {
             return;
         }
         if (!transactor.open && transactor.aborted == null && !transactor.requireProducer().begun && !request.begun()) {
-            answerLast(transactor, request.commit(), reply);
+            answerLast(transactor, request, reply);
         } else if (request.number() != transactor.number) {
             reply.send(state(Verdict.STALE, transactor));
         } else if (!request.commit()) {
             transactions.touch(transactor);
             journal.abort(transactor, AbortCause.ASKED);
             journal.record(transactor, new TransactorChange.Resumed(transactor.epoch()));
-            answerLast(transactor, false, reply);
+            answerLast(transactor, request, reply);
         } else if (transactor.aborted != null) {
             answer(reply, state(Verdict.ABORTED, transactor));
         } else if (transactor.isSettled()) {
             transactions.touch(transactor);
             journal.commit(transactor, List.copyOf(transactor.requireProducer().groups));
-            answerLast(transactor, true, reply);
+            answerLast(transactor, request, reply);
         } else {
             reply.fail(Transactions.UNSETTLED);
         }
@@ -283,12 +283,13 @@ final class KafkaTransactions {
         answer(reply, state(Verdict.ABORTED, transactor));
     }
 
-    private void answerLast(Transactor transactor, boolean commit, Reply<ProducerState> reply) {
+    private void answerLast(Transactor transactor, EndProducerTransaction request, Reply<ProducerState> reply) {
         boolean committed = phaseOf(transactor) == Phase.COMMITTED;
-        ProducerState state = state(commit == committed ? Verdict.DONE : Verdict.CONFLICT, transactor);
-        if (committed) {
+        ProducerState state = state(request.commit() == committed ? Verdict.DONE : Verdict.CONFLICT, transactor);
+        if (committed && request.awaitsGroups()) {
             transactions.settlements.settle(transactor, run -> reply.send(state), reply::fail);
         } else {
+            transactions.settlements.settleIfNobodyDoes(transactor);
             answer(reply, state);
         }
     }

@@ -1,5 +1,7 @@
 package io.weft.kafka.group;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -94,7 +96,7 @@ public final class Offsets {
         return commit(caller, request, (group, offsets) -> group.commit(caller, request, offsets), true);
     }
 
-    /** Has the group hold offsets, which take effect if the transaction is committed with the ticket. */
+    /** Has the group hold offsets, which take effect if the transaction is committed with the ticket. The topics must have been refreshed since the request came. */
     public CompletableFuture<TxnOffsetCommitResponseData> hold(
             Caller caller, TxnOffsetCommitRequestData request, TransactionId transaction, long ticket) {
         OffsetCommitRequestData commit = TransactionalOffsets.asCommit(request);
@@ -114,7 +116,7 @@ public final class Offsets {
         List<Row> foreign = rows.stream()
                 .filter(row -> row.fork.position() != Long.MAX_VALUE)
                 .toList();
-        return topics.refresh()
+        return (isPlain ? topics.refresh() : completedFuture(null))
                 .thenCompose(fresh -> extents.offsetsAt(
                         caller.principal(), foreign.stream().map(Row::fork).toList()))
                 .thenCompose(shared -> {

@@ -74,7 +74,7 @@ public final class TransactionSession {
     private final Map<Claim, Told> told = new LinkedHashMap<>(0);
     private long connection;
 
-    /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. It may complete on any thread. */
+    /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. The topics are fresh by then. It may complete on any thread. */
     public interface Holder {
         CompletableFuture<TxnOffsetCommitResponseData> hold(
                 Caller caller, TxnOffsetCommitRequestData request, TransactionId transaction, long ticket);
@@ -181,10 +181,14 @@ public final class TransactionSession {
 
     /**
      * Only a stored beginning tells the abort of a transaction that has nothing yet from one that follows an unanswered commit, which must
-     * fail. Java's client never sends the latter, and is spared that wait.
+     * fail. Java's client never sends the latter, and is spared that wait. It also repeats an end, so it is told a number only once in a transaction.
      */
     private CompletableFuture<Void> begin(Caller caller, Claim claim) {
-        return ask(new CheckProducer(claim, caller.software() != Software.JAVA)).thenAccept(state -> {
+        boolean isJava = caller.software() == Software.JAVA;
+        if (isJava && toldOf(claim).begun) {
+            return completedFuture(null);
+        }
+        return ask(new CheckProducer(claim, !isJava)).thenAccept(state -> {
             if (state.current() != null) {
                 toldOf(claim).number = current(state).number();
                 toldOf(claim).begun = true;
@@ -201,34 +205,39 @@ public final class TransactionSession {
         KafkaCoordinator.check(caller, request.groupId());
         Told known = toldOf(claim);
         connection = connection == 0 ? random() : connection;
-        return ask(new OfferOffsets(claim, connection, known.numberForOffsets)).thenCompose(offered -> {
-            known.numberForOffsets =
-                    offered.verdict() == Verdict.STALE ? current(offered).number() : -1;
-            if (offered.verdict() == Verdict.STALE && caller.software() == Software.PERHAPS_KAFKAJS) {
-                // The only error after which it sends offsets again.
-                throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
-            }
-            require(claim, offered, Errors.INVALID_PRODUCER_EPOCH);
-            TransactionId transaction = current(offered);
-            long ticket = random();
-            return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket))
-                    .thenCombineAsync(
-                            holder.hold(caller, request, transaction, ticket),
-                            (enlisted, response) -> {
-                                require(claim, enlisted, Errors.INVALID_PRODUCER_EPOCH);
-                                return response;
-                            },
-                            loop::execute);
-        });
+        return ask(new OfferOffsets(claim, connection, known.numberForOffsets))
+                .thenCombineAsync(topics.refresh(), (offered, fresh) -> offered, loop::execute)
+                .thenCompose(offered -> {
+                    known.numberForOffsets = offered.verdict() == Verdict.STALE
+                            ? current(offered).number()
+                            : -1;
+                    if (offered.verdict() == Verdict.STALE && caller.software() == Software.PERHAPS_KAFKAJS) {
+                        // The only error after which it sends offsets again.
+                        throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+                    }
+                    require(claim, offered, Errors.INVALID_PRODUCER_EPOCH);
+                    TransactionId transaction = current(offered);
+                    long ticket = random();
+                    return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket))
+                            .thenCombineAsync(
+                                    holder.hold(caller, request, transaction, ticket),
+                                    (enlisted, response) -> {
+                                        require(claim, enlisted, Errors.INVALID_PRODUCER_EPOCH);
+                                        return response;
+                                    },
+                                    loop::execute);
+                });
     }
 
+    /** Java's consumers ask for stable offsets, so its producer need not wait for the groups. kafkajs's would read the old ones. */
     private CompletableFuture<EndTxnResponseData> end(Caller caller, EndTxnRequestData request) {
         Claim claim = Verdicts.claim(
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         Told known = toldOf(claim);
-        boolean begun = known.begun || (caller.software() == Software.JAVA && !request.committed());
+        boolean isJava = caller.software() == Software.JAVA;
+        boolean begun = known.begun || (isJava && !request.committed());
         known.begun = false;
-        return ask(new EndProducerTransaction(claim, request.committed(), known.number, begun))
+        return ask(new EndProducerTransaction(claim, request.committed(), known.number, begun, !isJava))
                 .thenApply(state -> {
                     if (state.verdict() == Verdict.STALE) {
                         known.number = current(state).number();

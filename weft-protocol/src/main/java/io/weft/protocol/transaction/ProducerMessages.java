@@ -124,9 +124,10 @@ public final class ProducerMessages {
      * Ends the transaction with that number, or repeats the answer about the last one if none is open.
      *
      * @param begun whether the producer is known to have begun it. The shard may hear of one only by its first batch or offsets
+     * @param awaitsGroups whether a commit is answered only once its groups have applied it
      */
     @Tag(0x7F4D2A6C)
-    public record EndProducerTransaction(Claim claim, boolean commit, long number, boolean begun)
+    public record EndProducerTransaction(Claim claim, boolean commit, long number, boolean begun, boolean awaitsGroups)
             implements ProducerRequest<ProducerState> {}
 
     /** Asks for the producers of some buckets, from the given one on, or only for one if the name is not empty. */

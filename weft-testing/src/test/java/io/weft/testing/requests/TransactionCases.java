@@ -76,8 +76,8 @@ final class TransactionCases {
                     o.ask(new OpenStream(producer(o), "orders/0", 0, -1));
                     o.await(o.groups.commitOffsetsAsync(KAFKA_GROUP, 1, Map.of()));
                     hold(o, first.current(), 2);
-                    o.ask(new EndProducerTransaction(producer(o), true, 0, true));
-                    o.ask(new EndProducerTransaction(producer(o), false, 1, true));
+                    o.ask(new EndProducerTransaction(producer(o), true, 0, true, true));
+                    o.ask(new EndProducerTransaction(producer(o), false, 1, true, true));
                 },
                 o -> hold(o, o.ask(new CheckProducer(producer(o), false)).current(), 3));
     }
