@@ -58,7 +58,7 @@ Answering at the decision would save one more commit. But then `commit()` could 
 | Pages of entries, for four million batches | Nobody waits for a batch before the commit, so Weft's client fills its batches, and 32,768 hold 4 GiB. Kafka's producers do wait: one Flink task made 60,000 batches in 30 s. They need pages, or slower answers |
 | Many streams for one transactor | Weft's client has one, which is the transactor's own row. Kafka's partitions each need a row that names its transactor. `TransactorTable.stage` takes the row's identity, and `EndTransaction` a list of groups, for that |
 | Refusing to stage beyond a share of the disks, and of each user's | It would take a fact in the view, and hit whoever stages next. The leader aborts the transaction that pins the most instead, which is fair among users with no accounts |
-| Naming aborted and torn transactions in a recovery's plan | The plan names lost positions, which may cut a run |
+| Naming torn transactions in a recovery's plan | The plan names lost positions, which may cut a run. It does name the open transactions that it aborts |
 
 An abort ends the epoch, so that a batch which is still on its way cannot join the next transaction. That costs the next `begin` one commit, and saves a transaction's number in every batch and descriptor.
 

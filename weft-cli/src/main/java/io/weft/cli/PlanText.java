@@ -89,6 +89,15 @@ final class PlanText {
         return lines;
     }
 
+    static List<String> aborted(List<String> transactors) {
+        List<String> lines = new ArrayList<>();
+        if (!transactors.isEmpty()) {
+            lines.add("It aborts every transaction that is open by then. These are now:");
+        }
+        list(lines, transactors, name -> "transactor " + quote(name));
+        return lines;
+    }
+
     private static String fate(TopicRange range) {
         String fate = switch (range.fate()) {
             case LOST -> " loses its messages";

@@ -14,6 +14,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -104,7 +105,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** Says whether to go on with a plan. */
     interface Judge {
-        boolean accepts(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive) throws IOException;
+        boolean accepts(PlannedRecovery recovery) throws IOException;
     }
 
     /** Plans, and plans again for as long as the cluster changes under it. Returns whether it has recovered. */
@@ -115,8 +116,7 @@ final class RecoverCommand implements Callable<Integer> {
                 PlannedRecovery recovery = weft.admin()
                         .planRecovery(work -> System.err.println("The leader is " + work))
                         .join();
-                if (recovery.plan().givesUpNothing()
-                        || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments(), recovery.archive())) {
+                if (recovery.plan().givesUpNothing() || !judge.accepts(recovery)) {
                     return false;
                 }
                 accept.apply(recovery).join();
@@ -137,14 +137,18 @@ final class RecoverCommand implements Callable<Integer> {
     private record Shown(
             @JsonUnwrapped RecoveryPlan plan,
             int lostArchiveSegments,
-            @Nullable ArchivePlan archive) {}
+            @Nullable ArchivePlan archive,
+            List<String> abortedTransactions) {}
 
-    private boolean decide(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive)
-            throws IOException {
+    private boolean decide(PlannedRecovery recovery) throws IOException {
+        RecoveryPlan plan = recovery.plan();
         if (json) {
-            Output.json(new Shown(plan, lostArchiveSegments, archive));
+            Output.json(new Shown(
+                    plan, recovery.lostArchiveSegments(), recovery.archive(), recovery.abortedTransactions()));
         } else {
-            PlanText.lines(plan, lostArchiveSegments, archive).forEach(System.out::println);
+            PlanText.lines(plan, recovery.lostArchiveSegments(), recovery.archive())
+                    .forEach(System.out::println);
+            PlanText.aborted(recovery.abortedTransactions()).forEach(System.out::println);
         }
         requireConsent(plan.id(), "Nothing has been changed");
         return true;

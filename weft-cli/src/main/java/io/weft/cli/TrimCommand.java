@@ -113,10 +113,16 @@ final class TrimCommand implements Runnable {
             return;
         }
         try {
-            RecoverCommand.recoverSegments(weft, TrimCommand::mayGoOn, PlannedRecovery::acceptForMessages);
+            RecoverCommand.recoverSegments(weft, TrimCommand::judge, PlannedRecovery::acceptForMessages);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean judge(PlannedRecovery recovery) {
+        boolean goesOn = mayGoOn(recovery.plan(), recovery.lostArchiveSegments(), recovery.archive());
+        PlanText.aborted(recovery.abortedTransactions()).forEach(System.err::println);
+        return goesOn;
     }
 
     static boolean mayGoOn(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive) {

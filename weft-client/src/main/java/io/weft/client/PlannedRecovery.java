@@ -5,6 +5,7 @@ import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.wire.Done;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -15,12 +16,14 @@ public final class PlannedRecovery {
     private final RecoveryPlan plan;
     private final int lostArchiveSegments;
     private final @Nullable ArchivePlan archive;
+    private final List<String> abortedTransactions;
     private final Function<Consent, CompletableFuture<Done>> accept;
 
     PlannedRecovery(RecoveryState state, Function<Consent, CompletableFuture<Done>> accept) {
         this.plan = Objects.requireNonNull(state.plan());
         this.lostArchiveSegments = state.lostArchiveSegments();
         this.archive = state.archive();
+        this.abortedTransactions = state.abortedTransactions();
         this.accept = accept;
     }
 
@@ -36,6 +39,14 @@ public final class PlannedRecovery {
     /** What becomes of the archive. It is null if there is none, and during an upgrade from release 0.4, when lost files go unnamed. */
     public @Nullable ArchivePlan archive() {
         return archive;
+    }
+
+    /**
+     * The transactors that had batches in an open transaction when the plan was made, by the records that are left. A new history aborts
+     * every open transaction. They come and go while the cluster runs, so the plan's id does not cover them.
+     */
+    public List<String> abortedTransactions() {
+        return abortedTransactions;
     }
 
     /**

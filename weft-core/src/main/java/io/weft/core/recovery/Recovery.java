@@ -358,7 +358,8 @@ public final class Recovery implements RootPart {
                     log.take(),
                     checkpoints.all(),
                     index.firstSamples(),
-                    archive.mending().take(segments));
+                    archive.mending().take(segments),
+                    catalog.hasPins());
             if (worker == null) {
                 worker = host.newLoop("recovery");
             }

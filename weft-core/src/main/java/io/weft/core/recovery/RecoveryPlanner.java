@@ -80,6 +80,7 @@ final class RecoveryPlanner {
     private @Nullable ArchivePlan archivePlan;
     private Mending.@Nullable Mend mend;
     private List<PositionRange> refills = List.of();
+    private List<String> abortedTransactions = List.of();
     private long lostMessages;
     private boolean losesFiles;
     private int lostArchiveSegments;
@@ -93,7 +94,8 @@ final class RecoveryPlanner {
             EpochSalvage.Taken log,
             Checkpoints.Latest checkpoints,
             SortedMap<Integer, RecordRef> firstSamples,
-            ArchiveSalvage.@Nullable Taken archive) {}
+            ArchiveSalvage.@Nullable Taken archive,
+            boolean hasPins) {}
 
     RecoveryPlanner(Host host, Cluster cluster, Tenant<?> tenant, Taken root) {
         this.host = host;
@@ -109,7 +111,7 @@ final class RecoveryPlanner {
 
     CompletableFuture<RecoveryPlan> plan() {
         return surviving.measure().thenCompose(measured -> {
-            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints);
+            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints, root.hasPins);
             boolean hasCuts = !surviving.cuts().isEmpty();
             Supplier<CompletableFuture<Void>> walk = () -> epochs.mend(batches::firstOfBatchAt)
                     .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
@@ -118,7 +120,7 @@ final class RecoveryPlanner {
                     .thenCompose(walked -> index.findSamples())
                     .thenCompose(found -> studyArchive())
                     .thenCompose(keptBelow -> (!hasCuts && losesMessages() ? walk.get() : completedFuture(null))
-                            .thenCompose(walked -> hasCuts || losesMessages()
+                            .thenCompose(walked -> hasCuts || losesMessages() || (root.hasPins && lostObjects() > 0)
                                     ? buckets.rebuild(
                                             epochs,
                                             losesMessages(),
@@ -202,7 +204,8 @@ final class RecoveryPlanner {
                                 archivePlan.lostObjects(),
                                 archivePlan.localStart(),
                                 archivePlan.ranges().stream().limit(MOST_NAMES).toList(),
-                                batches.foundBytes()));
+                                batches.foundBytes()),
+                abortedTransactions);
     }
 
     /** After {@link #plan}, for any thread. */
@@ -223,6 +226,10 @@ final class RecoveryPlanner {
 
     private boolean losesMessages() {
         return lostMessages > 0 || losesFiles;
+    }
+
+    private int lostObjects() {
+        return archivePlan == null ? 0 : archivePlan.lostObjects();
     }
 
     private long firstLost() {
@@ -268,7 +275,9 @@ final class RecoveryPlanner {
                 .map(listed -> listed.segment().id())
                 .filter(cut::contains)
                 .toList();
-        int lostObjects = archivePlan == null ? 0 : archivePlan.lostObjects();
+        int lostObjects = lostObjects();
+        abortedTransactions =
+                buckets.openTransactions().stream().limit(MOST_NAMES).toList();
         lostArchiveSegments = ofArchive.size() + lostObjects;
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))

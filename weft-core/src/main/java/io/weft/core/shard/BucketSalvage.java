@@ -58,7 +58,7 @@ public final class BucketSalvage {
     /** The buckets that lack a slice or an epoch, each with the epoch after the last such. */
     private final long[] unbrokenFrom = new long[Buckets.COUNT];
 
-    /** The damaged ones, and all others if names may have had messages that are given up. */
+    /** The damaged ones, and all others if names may have had messages that are given up, or transactions are open. */
     private final BitSet loaded = new BitSet();
 
     /** By bucket: the position at which it was set back. */
@@ -71,12 +71,15 @@ public final class BucketSalvage {
     private @Nullable CountsSetBack counts;
     private long[] boundedNames = {};
     private long keptBelow;
+    private final boolean hasPins;
     private Predicate<SliceEntries> isGivenUp = batch -> false;
 
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
 
-    public BucketSalvage(SurvivingCopies surviving, Tenant<?> tenant, Checkpoints.Latest latest) {
+    /** {@code hasPins} says whether any transaction has batches. */
+    public BucketSalvage(SurvivingCopies surviving, Tenant<?> tenant, Checkpoints.Latest latest, boolean hasPins) {
+        this.hasPins = hasPins;
         this.surviving = surviving;
         this.loop = surviving.cluster().loop();
         this.tenant = tenant;
@@ -140,7 +143,7 @@ public final class BucketSalvage {
     }
 
     private CompletableFuture<Void> replay(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
-        mark(loaded, bucket -> losesMessages || damaged.get(bucket));
+        mark(loaded, bucket -> losesMessages || hasPins || damaged.get(bucket));
         if (loaded.isEmpty()) {
             return completedFuture(null);
         }
@@ -189,6 +192,17 @@ public final class BucketSalvage {
     /** Without the temporary names of Kafka's producers. */
     public List<SetBack> names() {
         return setBacks(names);
+    }
+
+    /** The names of the transactors that have batches in an open transaction, in order. */
+    public List<String> openTransactions() {
+        return loaded.stream()
+                .boxed()
+                .flatMap(bucket -> buckets.get(bucket).transactors.all().stream())
+                .filter(transactor -> transactor.staged.batches() > 0)
+                .map(transactor -> transactor.opened.name())
+                .sorted()
+                .toList();
     }
 
     public int[] setBackBuckets() {

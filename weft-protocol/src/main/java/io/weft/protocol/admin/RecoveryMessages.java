@@ -34,9 +34,10 @@ public final class RecoveryMessages {
             String work,
             @Nullable RecoveryPlan plan,
             @Added int lostArchiveSegments,
-            @Added @Nullable ArchivePlan archive) {
+            @Added @Nullable ArchivePlan archive,
+            @Added List<String> abortedTransactions) {
         public RecoveryState(String work) {
-            this(work, null, 0, null);
+            this(work, null, 0, null, List.of());
         }
     }
 

@@ -4,14 +4,18 @@ import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.PlannedRecovery;
 import io.weft.client.Transaction;
 import io.weft.client.TransactionAbortedException;
 import io.weft.client.Transactor;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
 import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
 import io.weft.testing.recovery.Site;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +166,31 @@ class PinnedSegmentsTest {
         assertThat(again.lastCommit()).contains(run);
         desk.await(desk.stage(again, "afterwards").commitAsync());
         assertThat(desk.texts()).containsExactly("committed", "afterwards");
+    }
+
+    /** The only lost segment is one that no message of the log is in. */
+    @Test
+    void aRecoverysPlanNamesTheTransactionsThatItAborts() throws IOException {
+        desk.start().stageKilobytes(desk.transactor("loses its batches"), KILOBYTES);
+        desk.stage(desk.transactor("whole"), "one");
+        desk.transactor("idle");
+        List<Long> lost = pinnedSegments().subList(0, 1);
+        new Site(desk.cluster).killAll();
+        for (SimMachine node : desk.cluster.machines()) {
+            StoredCopies.lose(node.disk(), lost);
+        }
+        desk.cluster.ids().forEach(desk.cluster::start);
+        desk.run(10_000);
+        desk.reconnect();
+
+        PlannedRecovery recovery = desk.await(desk.weft.admin().planRecovery(work -> {}));
+
+        assertThat(recovery.plan().lostMessages()).isZero();
+        assertThat(recovery.abortedTransactions()).containsExactly("loses its batches", "whole");
+        desk.await(recovery.accept());
+        desk.cluster.awaitHealthy();
+        desk.reconnect();
+        assertThat(desk.open()).isEmpty();
     }
 
     @Test
