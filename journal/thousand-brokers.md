@@ -14,16 +14,17 @@ Two figures that nodes derive from sizes are corrected on their way: readers' ra
 
 | Limit | Change | Before | After, by itself |
 | --- | --- | --- | --- |
-| Each lane registered each topic through the root's log | A lane that has asked 16 times, and once more for each 16 topics that it knows, fetches all names | 300 commands for 300 topics. With 1,000 brokers, a fifth of the load was offered and 44% of that carried, at an ack p50 of 287 ms | Under 20 commands |
+| Each lane registered each topic through the root's log | A lane that has asked 16 times, and once more for each 16 topics that it knows, fetches all names | 300 commands for 300 topics. With 1,000 brokers, a fifth of the load was offered for half a second and 44% of that carried, at an ack p50 of 287 ms | Under 20 commands |
 | A deletion emptied every lane's list | The view's fact names the topics and the deletion before. A lane that has missed one forgets all | 300 commands again | 1 |
-| Each node that a reader asked about floors fetched the table of topics | Beyond 64 nodes, it asks by name until 32 names are open at once | The leader sent 224 MB in 0.4 s, acks took 490 ms, and the lead changed hands | No table is sent |
+| Each node that a reader asked about floors fetched the table of topics | Beyond 64 nodes, it asks by name until 32 names are open at once | The leader sent 224 MB in 0.4 s, acks took 490 ms, and the busiest voter changed twice | No table is sent |
 | A broker pushed to 1,024 filtered readers | Only the filters' memory bounds them | 1,024 of 1,100 got pushes | All |
 | A reader dialled every broker that had refused, each 5 s | They take turns | 151 dials of 151 | 64 at most |
 | Each connection for pushes had its own checker | One for each loop | 4.4 KB more for each, or 8 GB of this benchmark's heap | |
 | A quarter of the servers, and each relay's parent, fetched every stored slice from its three replicas | 16 do, and relays first | About 375 servers, so 250 MB/s from a replica (computed) | 11 MB/s (computed) |
+| Slices rode in the root's log up to 8 MB/s, and so down the tree of epochs | 2 MB/s beyond 256 nodes | At 270,000 batches/s a voter sent 60% of its link, 112 MB/s of it epochs. A broker took in 74%, nearly all of it appends, which was not traced | A quarter of those epochs (computed). Acks between 75,000 and 300,000 batches/s pay for storing |
 | `ShardLink` was paced by all members | By the members for each owner of shards, and 50 at least | 8 ms from 200 members | 5.6 ms for 1,116 and eight shards, and 2 ms for 250 and six. Not timed by itself |
 
-`ManyTopicsTest` and `ManyReadersTest` have the small cases. The table of topics was not among the limits that we had worked out, and only this run showed it.
+`ManyTopicsTest`, `ManyReadersTest` and `InlineSlicesTest` have the small cases. The table of topics was not among the limits that we had worked out, and only this run showed it.
 
 ## Not changed
 

@@ -5,6 +5,7 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ShardInfo;
+import io.weft.core.view.Tree;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Backoff;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
     /** For all spread shards together. The leader sends each inline byte eight times, so this is a twentieth of 10 Gbit/s. */
     private static final double INLINE_BYTES_PER_NS = 0.008;
+
+    /** Where the tree has full branches, each of their parents sends an inline byte 16 times. */
+    private static final int LARGE_CLUSTER_PART = 4;
 
     private static final long BURST_NS = 500_000_000;
 
@@ -115,6 +119,7 @@ final class Proposer {
         if (context.root() == null) {
             long nowNs = cluster.loop().nowNs();
             double rate = INLINE_BYTES_PER_NS * (shard.endBucket() - shard.firstBucket()) / Buckets.COUNT;
+            rate /= cluster.view().members().size() > Tree.FANOUT * Tree.FANOUT ? LARGE_CLUSTER_PART : 1;
             paidUntilNs = nowNs + Math.min(2 * BURST_NS, Math.max(0, paidUntilNs - nowNs) + (long) (bytes / rate));
         }
     }
