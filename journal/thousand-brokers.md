@@ -26,6 +26,28 @@ Two figures that nodes derive from sizes are corrected on their way: readers' ra
 
 `ManyTopicsTest`, `ManyReadersTest` and `InlineSlicesTest` have the small cases. The table of topics was not among the limits that we had worked out, and only this run showed it.
 
+## The result
+
+One run, with all changes but the one for inline slices, which are not used at this load. It took 17 minutes and 24 GB of heap. All times are simulated.
+The 1,116 nodes were ready after 0.6 s. In the measured second they carried 635,000 batches, with an ack p50 / p99 of 34 / 61 ms, and 55 / 140 for delivery. The slowest took 343 ms, so some backlog of the step before was still draining.
+
+| Role | In: mean, busiest | Out: mean, busiest | What the busiest sends, MB/s |
+| --- | --- | --- | --- |
+| Voter | 3%, 3% | 3%, 10% | 24 of consensus |
+| Sequencer | 9%, 12% | 5%, 7% | 12 of appends, in 19,000 frames |
+| Broker | 51%, **61%** | 52%, **66%** | 91 of copies, and 75 of pushes and fetches |
+| Relay | 14%, 36% | 40%, 60% | 151 to subscribers |
+
+**Brokers miss the aim of 60%.** Nothing central is near it. The busiest took 10% more than the mean from publishers, and served about 30 MB/s more than it took. We take that for stored slices or late pushes' fetches, and did not trace it.
+Publishers even out their load only when queues form, which they hardly do at 66%. With 40 publishers for each broker in place of 400, the busiest of 250 brokers sent 69% by chance alone.
+
+**The faults were not run to their end at this load,** since each simulated second took six minutes.
+
+| Run | A lost rack: slowest ack or delivery, ms | A lost leader |
+| --- | --- | --- |
+| 100 brokers at their full load, with an earlier form of the benchmark and before these changes | 314 | 255 |
+| `ScaleTest` with 1,000 nodes and 20,000 batches/s, acks only | 134, with the leader in the rack | |
+
 ## Not changed
 
 | Limit | Why |
