@@ -4,6 +4,7 @@ import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
@@ -48,6 +49,9 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
 
     /** Pulls that have failed since the last chunk. Each makes a server begin afresh, so the next ones wait longer. */
     private int failures;
+
+    /** Those of them that found no memory. */
+    private int refusals;
 
     private int pauseTicks;
     private int pullTicks;
@@ -95,6 +99,11 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         return plan.ring().contains(advised) && !advised.equals(usableServer());
     }
 
+    /** Whether server after server has had no room for it. Those who have room may keep it for ever. */
+    boolean isCrowdedOut() {
+        return refusals > QUICK_MOVES;
+    }
+
     /** Does not wait for a calm moment to follow the latest advice. */
     void moveNow() {
         if (pull != null) {
@@ -129,6 +138,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     public void onChunk(ReadChunk chunk) {
         nextPosition = chunk.endPosition();
         failures = 0;
+        refusals = 0;
         stalledTicks = 0;
 
         if (nextPosition >= to) {
@@ -147,6 +157,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     @Override
     public void onFailure(Failure failure) {
         pull = null;
+        refusals += MemoryShare.isRefusal(failure) ? 1 : 0;
         if (Pull.isLasting(failure)) {
             close();
             listener.onFailure(failure);

@@ -27,6 +27,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private static final int REPLAN_WATCHES = 7;
 
+    /** For so many it fetches for itself, once feed servers have had no room for it. */
+    private static final int CROWDED_OUT_WATCHES = 16 * REPLAN_WATCHES;
+
     private static final long NOWHERE = Long.MAX_VALUE;
 
     private final ReadLoop home;
@@ -58,6 +61,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
+    private int crowdedOutWatches;
     private boolean closed;
 
     /**
@@ -147,6 +151,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     private void watch() {
+        if (source instanceof FeedSubscriber subscriber && subscriber.isCrowdedOut()) {
+            crowdedOutWatches = CROWDED_OUT_WATCHES;
+            choose();
+        } else if (crowdedOutWatches > 0) {
+            crowdedOutWatches--;
+        }
         if (!planning && (--watchesLeft <= 0 || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
             watchesLeft = REPLAN_WATCHES;
             plan();
@@ -223,6 +233,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     private Path bestPath(ReadPlan latest) {
+        if (crowdedOutWatches > 0 && latest.mayFetch()) {
+            return Path.DIRECT;
+        }
         Advice advice = interest.advice();
         boolean relayed = latest.relayed() && wish.relays != RelayUse.NEVER;
         if (!latest.mayFetch() || (relayed && (wish.filter.isAll() || wish.relays == RelayUse.ALWAYS))) {

@@ -104,7 +104,7 @@ final class FeedLane {
         Failure refusal = open.filter().denialFor(session.connection().principal());
         if (refusal == null && peer.pulls.size() >= FeedMessages.MAX_PULLS) {
             refusal = new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection");
-        } else if (refusal == null && !filters.tryTake(memoryBytes(open))) {
+        } else if (refusal == null && !filters.tryTakeDependent(memoryBytes(open))) {
             refusal = filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics");
         }
         if (refusal != null) {

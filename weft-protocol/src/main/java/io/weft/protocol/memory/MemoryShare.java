@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 public final class MemoryShare {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryShare.class);
 
+    private static final String NO_MEMORY = "this node has no memory for more ";
+
     private final MemoryUse use;
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -78,6 +80,11 @@ public final class MemoryShare {
         return !awaited && takeWithin(limitBytes, bytes);
     }
 
+    /** Takes bytes for work that depends on other takings from this share, and leaves a quarter to those. */
+    public boolean tryTakeDependent(long bytes) {
+        return !awaited && takeWithin(limitBytes - limitBytes / 4, bytes);
+    }
+
     /** Takes bytes for reading ahead, which leaves half of the share to those who cannot go on without. */
     public boolean tryTakeSpare(long bytes) {
         return !awaited && takeWithin(limitBytes / 2, bytes);
@@ -122,7 +129,12 @@ public final class MemoryShare {
     /** Notes a shortage, and words it for the client. */
     public Failure refusal(Failure.Code code, String advice) {
         noteShortage();
-        return new Failure(code, "this node has no memory for more " + use.description + ": " + advice);
+        return new Failure(code, NO_MEMORY + use.description + ": " + advice);
+    }
+
+    /** Whether a failure is a {@link #refusal}, of this node or another. */
+    public static boolean isRefusal(Failure failure) {
+        return failure.message().startsWith(NO_MEMORY);
     }
 
     /** Counts a wait or a refusal, and tells the operator now and then. */

@@ -8,12 +8,14 @@ import io.weft.core.store.StoredCopies;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More readers want large messages over thin links than the nodes have memory for. */
 class CrowdedReadersTest {
@@ -85,6 +87,30 @@ class CrowdedReadersTest {
 
         App healthy = app(way, READERS);
         scene.assertReadAll(healthy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readersForWhoseFiltersNoFeedServerHasRoomKeepUp(boolean relaysDie) {
+        scene = new Scene(1, 2).topics(batch -> "topic-" + batch % 6);
+        scene.cluster.machines().forEach(node -> node.limitMemory(MemoryUse.FILTERS, 256 << 10));
+        scene.start().startLoad(Duration.ofMillis(100));
+        List<App> apps = IntStream.range(0, 60)
+                .mapToObj(number -> scene.app(
+                        "app" + number,
+                        reader -> reader.topics("topic-" + number % 6)
+                                .keyShare(number / 6 % 2, 2)
+                                .useRelays(true)))
+                .toList();
+        if (relaysDie) {
+            scene.relays.forEach(relay -> scene.cluster.machine(relay).kill());
+        }
+
+        for (int look = 0; look < 5; look++) {
+            long end = scene.end();
+            scene.run(3_000);
+            assertThat(apps).allMatch(app -> app.reader.position() >= end);
+        }
     }
 
     @Test
