@@ -24,9 +24,6 @@ final class SlowRelays {
     /** It probes for this long after the last pull that it heard of, so an idle reader sends nothing. */
     private static final long WATCH_NS = 50 * Delays.PERIOD_NS;
 
-    /** Between echoes while all are quick. Each costs both sides as much as a frame, and a slow server is still left within a second. */
-    private static final int CALM_PERIODS = 3;
-
     /** With how many other servers a subscriber compares its own at each probe, while that may be slow. */
     private static final int WITNESSES = 3;
 
@@ -85,9 +82,7 @@ final class SlowRelays {
         suspects.removeIf(server -> resting().contains(server) && !ring.contains(server));
         health.keySet().retainAll(ring);
         // A reader may be stalled while a suspect is undecided.
-        long periodNs = suspects.isEmpty()
-                ? CALM_PERIODS * Delays.PERIOD_NS
-                : resting().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
+        long periodNs = resting().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
         suspects.addAll(awaited);
         if (suspects.stream().anyMatch(delays::mayBeSlow)) {

@@ -21,7 +21,7 @@ class FewFramesTest {
     private int answers;
 
     @Test
-    void oneOfACrowdGetsAHundredASecondAndNextToNothingElse() {
+    void oneOfACrowdGetsAHundredASecondAndNoHeartbeat() {
         List<App> apps = IntStream.range(0, 80).mapToObj(this::subscriber).toList();
         scene.startLoad(ofMillis(2));
 
@@ -29,7 +29,7 @@ class FewFramesTest {
 
         assertThat(chunksNs).hasSizeBetween(80 * SECONDS, 101 * SECONDS);
         assertThat(emptyChunks).isZero();
-        assertThat(answers).as("echoes and advice").isBetween(SECONDS, 6 * SECONDS);
+        assertThat(answers).as("echoes and advice").isBetween(SECONDS, 15 * SECONDS);
         scene.stopLoad();
         apps.forEach(scene::assertReadAll);
     }
