@@ -85,3 +85,8 @@ Is the asking for credit what lowers the peak? Eight brokers, with and without c
 | Their own, again | 461,000 | 5.3 | 19% |
 
 What is carried follows what is stolen, and not the variant. Own connections do double the packets in an overload, and neither change takes much of that away.
+
+## Fourth question
+
+Written before the run. What does Kestrel's full size carry with each byte read four times, and where does a request's time go there? The sixth cannot show what 64 heads that each connect to 48 brokers cost, or 1,200 members at one adviser.
+That takes 48 brokers, 64 relays, 75 clients, five voters and four sequencers. It is kept to two minutes of load, since checking all histories together takes a second for 4 M deliveries.
