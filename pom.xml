@@ -166,6 +166,7 @@
               <doclint>all,-missing</doclint>
               <excludePackageNames>io.weft.client.*</excludePackageNames>
               <detectOfflineLinks>false</detectOfflineLinks>
+              <use>false</use>
             </configuration>
             <executions>
               <execution>

@@ -116,9 +116,9 @@ class Server(Machine):
             return page.read().decode()
 
     def waits(self) -> Counter[str]:
-        """The sums, counts and buckets of the node's timers."""
+        """The sums, counts and buckets of the node's timers, and its counts of bytes."""
         page = "" if self.plan.is_kafka else self.page("metrics") or ""
-        return Counter({name: float(value) for name, value in re.findall(r"(?m)^weft_(\w+_seconds_(?:sum|count|bucket)\S*) (\S+)", page)})
+        return Counter({name: float(value) for name, value in re.findall(r"(?m)^weft_(\w+_(?:seconds_(?:sum|count|bucket)|bytes_total)\S*) (\S+)", page)})
 
     def take_steps(self):
         for number in range(len(self.plan.steps)):

@@ -13,8 +13,11 @@ Figures = dict[int, Any]
 
 
 def table(plan: Plan, probed: Figures, results: Figures, usage: Figures) -> Iterator[str]:
-    yield "  phase, ms: a request's p50 / p99 | the machines' own means, or p99s of clients: half / 90% / last | the last one"
     waits = sum((Counter(each["waits"]) for each in usage.values()), Counter[str]())
+    if published := sum(count for name, count in waits.items() if name.startswith("broker_bytes")):
+        yield "  for each byte published: " + ", ".join(f"{label} {waits[f'{name}_bytes_total'] / published:.2f}" for label, name in (
+            ("replicas serve", "store_served"), ("of which are fetched", "store_read"), ("heads gather", "relay_pulled"), ("and send", "relay_sent")))
+    yield "  phase, ms: a request's p50 / p99 | the machines' own means, or p99s of clients: half / 90% / last | the last one"
     for name in sorted(name for name in waits if "_sum" in name):
         counted = name.replace("_sum", "_count")
         means = {place: 1e3 * each["waits"].get(name, 0) / each["waits"][counted]
