@@ -90,3 +90,7 @@ What is carried follows what is stolen, and not the variant. Own connections do 
 
 Written before the run. What does Kestrel's full size carry with each byte read four times, and where does a request's time go there? The sixth cannot show what 64 heads that each connect to 48 brokers cost, or 1,200 members at one adviser.
 That takes 48 brokers, 64 relays, 75 clients, five voters and four sequencers. It is kept to two minutes of load, since checking all histories together takes a second for 4 M deliveries.
+
+## Fifth question
+
+Written before the run. Over the whole run at full size, heads gathered 1.64 bytes for each one published. Is that the settling at the start of each step, or do crowds keep moving? The sixth is enough, with one long step.

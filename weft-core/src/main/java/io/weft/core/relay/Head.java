@@ -33,7 +33,7 @@ final class Head {
     private static final long LONGEST_REST_NS = FeedMessages.HEARTBEAT_NS / 10;
 
     /** A reader that has left may soon be back, so a stripe is narrowed only this often. */
-    private static final int NARROWING_BEATS = 30;
+    private static final int NARROWING_BEATS = 10;
 
     /** Beyond so many, frames cost more than the bytes that a wider stripe takes in for nobody. */
     private static final int FEW_GATHERINGS = 16;

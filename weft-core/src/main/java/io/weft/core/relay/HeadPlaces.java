@@ -29,7 +29,7 @@ final class HeadPlaces {
     private static final double SLACK = 1.1;
 
     /** A move wastes the frames on their way, and rates are noisy, so a crowd bears so much more where it is. */
-    private static final double INERTIA = 1.1;
+    private static final double INERTIA = 1.25;
 
     /** What is left of a server's size once each of its readers has reported a delay. */
     private static final double SHRINKAGE = 0.6;
@@ -126,7 +126,7 @@ final class HeadPlaces {
 
     private int parts(long load, List<String> ring, long unplaced, int before) {
         double exact = load / Math.max(SERVER_BYTES_PER_S, SLACK * share(ring, unplaced, false));
-        boolean stays = before >= exact && before - 1 < exact * INERTIA * INERTIA;
+        boolean stays = before >= exact && before - 1 < exact * INERTIA;
         return Math.max(1, Math.min(ring.size(), stays ? before : (int) Math.ceil(exact)));
     }
 
@@ -139,7 +139,10 @@ final class HeadPlaces {
             fullness.put(name, Math.max(1, (server.load + load / count) / room));
         }
         List<String> best = new ArrayList<>(rank);
-        best.sort(Comparator.comparingDouble(fullness::get));
+        // Under a load, room comes and goes with the noise in the rates, and to follow it would keep crowds moving.
+        boolean stays = limit > leastLimit;
+        best.sort(Comparator.comparingDouble((String name) -> fullness.getOrDefault(name, 1.0))
+                .thenComparing(name -> stays && !before.contains(name)));
         return List.copyOf(best.subList(0, count));
     }
 
