@@ -34,7 +34,7 @@ bench/machines --roots 1-5 --sequencers 1-5 --brokers 6-13 --relays 14-25 --clie
 | --- | --- | --- |
 | Relays took in 2.1 bytes for each one published, which filled the brokers' links | Readers that found no room moved one by one, so several heads gathered the same keys | Readers with equal filters move together |
 | The same, still 1.5 in the simulator after that change | A head joined stripes if that took in up to half as much again. One that had all of a topic and a quarter of another took both whole | A join must take in no more than its parts, unless there are over 16 |
-| Two relays were idle, and one sent 206 MB/s | A server was full only at a fixed 256 MB/s, or a third over the mean | A tenth over its share, from 64 MB/s on |
+| Two relays were idle, and one sent 206 MB/s | A server was full only at a fixed 256 MB/s, or a third over the mean | A relay takes new crowds up to a tenth over its share, from 64 MB/s on |
 | The weakest relay's readers stayed 5 s behind | Nothing told the advice. Readers that left by themselves went to the next in rank, whatever its load | Readers report their delay, and a late server counts as smaller |
 | The first second carried 22,000, and the backlog took 10 s | Cold code on starved processors | Later runs warm up at a lower rate |
 
@@ -91,6 +91,20 @@ What is carried follows what is stolen, and not the variant. Own connections do 
 Written before the run. What does Kestrel's full size carry with each byte read four times, and where does a request's time go there? The sixth cannot show what 64 heads that each connect to 48 brokers cost, or 1,200 members at one adviser.
 That takes 48 brokers, 64 relays, 75 clients, five voters and four sequencers. It is kept to two minutes of load, since checking all histories together takes a second for 4 M deliveries.
 
+[The table](where-the-time-goes.md) has the answer. The check took 280 s for 945 M deliveries, and the histories were 4.9 GB. Ten minutes at 4 M/s need a record for each batch, and not for each run of a member's messages.
+
 ## Fifth question
 
 Written before the run. Over the whole run at full size, heads gathered 1.64 bytes for each one published. Is that the settling at the start of each step, or do crowds keep moving? The sixth is enough, with one long step.
+
+**They kept moving.** A crowd went back up its rank whenever the noise in the rates left room there, and each move had two heads gather it for up to 6 s.
+Now a crowd stays where it fits, unless the load is light, and leaves only at 1.4 times the server's share. A stripe narrows after 1 s, and not 3. The three were changed together.
+
+| 330,000/s for 45 s, in turn | Before | After | Before | After |
+| --- | --- | --- | --- | --- |
+| Heads gather, for each byte published | 1.42 | 1.10 | 1.33 | 1.13 |
+| Replicas serve by fetch, and not by push | 0.32 | 0.06 | 0.15 | 0.10 |
+| Ack p99, and delivery p99, ms | 111, 237 | 104, 128 | 88, 199 | 158, 278 |
+| Heads gather in a new step of 15 s | 1.48 | 1.27 | 1.46 | 1.55 |
+
+The last run was on starved brokers, and its short step fell seconds behind. So the bytes are shown, and a gain in the tail is not.
