@@ -143,7 +143,11 @@ final class ClusterCommand {
             }
             settings.forEach(layout::set);
             rolesByNode(count).forEach((node, names) -> layout.set(node, NodeSettings.ROLES.key(), names));
-            return LocalCluster.create(folder.path, layout);
+            LocalCluster created = LocalCluster.create(folder.path, layout);
+            if (primary != null && LocalStandby.prepareSwitch(LocalCluster.open(primary), created)) {
+                System.err.println("weft: before a switch, restart the nodes in " + primary + ", so that they can follow this cluster");
+            }
+            return created;
         }
 
         private LocalCluster change(LocalCluster cluster) throws IOException {

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.root.Refusal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -58,6 +59,7 @@ final class CutFollower {
     private final long window;
     private final SegmentCopier copier;
     private @Nullable ClientContext primary;
+    private @Nullable Failure handOverRefusal;
     private long reportedEnd;
     private long handOverUntilNs;
     private long nextWarningNs;
@@ -80,7 +82,14 @@ final class CutFollower {
         nextRound();
     }
 
+    /** It refuses, once, if the primary has just refused to hand over. */
     void wantSwitch() {
+        Failure refused = handOverRefusal;
+        handOverRefusal = null;
+        if (refused != null && loop.nowNs() - handOverUntilNs < 0) {
+            handOverUntilNs = loop.nowNs();
+            throw new Refusal(refused.code(), refused.message());
+        }
         handOverUntilNs = loop.nowNs() + Times.RELAYED_CALL_NS;
     }
 
@@ -126,7 +135,7 @@ final class CutFollower {
         problem = failure.message();
         if (leadership.isActive() && loop.nowNs() - nextWarningNs >= 0) {
             nextWarningNs = loop.nowNs() + Times.WARNING_PAUSE_NS;
-            LOG.warn("The other cluster of the pair is not being followed or told: {}", problem);
+            LOG.warn("The work with the other cluster of the pair has failed, and will be tried again: {}", problem);
         }
         loop.schedule(failure.isPassing() ? Times.SHORT_RETRY_NS : Times.SLOW_TICK_NS, this::nextRound);
     }
@@ -155,16 +164,23 @@ final class CutFollower {
                 behindMs(),
                 isClose && loop.nowNs() - handOverUntilNs < 0,
                 copier.takeRebuilt());
-        return ask(ask).exceptionallyCompose(thrown -> Steps.cause(thrown).code() == Failure.Code.NOT_FOUND
-                        ? leadership
-                                .commit(new EndPair(self.id()))
-                                .thenCompose(done -> CompletableFuture.<CutPage>failedFuture(thrown))
-                        : CompletableFuture.failedFuture(thrown))
+        return ask(ask).exceptionallyCompose(thrown -> onRefused(ask, thrown))
                 .thenCompose(this::readRest)
                 .thenCompose(cut -> {
                     reportedEnd = cut.counters().end();
                     return copier.copy(cut).thenCompose(copied -> load(cut, askedMs));
                 });
+    }
+
+    private CompletableFuture<CutPage> onRefused(AskCut ask, Throwable thrown) {
+        Failure failure = Steps.cause(thrown);
+        CompletableFuture<CutPage> failed = CompletableFuture.failedFuture(thrown);
+        if (ask.handOver() && failure.code() == Failure.Code.INVALID) {
+            handOverRefusal = failure;
+        }
+        return failure.code() == Failure.Code.NOT_FOUND
+                ? leadership.commit(new EndPair(ask.standby().id())).thenCompose(done -> failed)
+                : failed;
     }
 
     private CompletableFuture<Cut> readRest(CutPage first) {

@@ -170,7 +170,7 @@ final class SegmentCopier {
                 id, segments.liveReplicas(id).stream().filter(usable).toList(), usable);
         if (replicas == null || !leadership.isActive()) {
             return failedFuture(new Steps.Stopped(
-                    new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are up and have room")));
+                    new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are ready and have room")));
         }
         Source first = new Source(Source.Site.OWN, List.of(replicas.get(0).address()));
         return order(replicas.get(0), row, primary)

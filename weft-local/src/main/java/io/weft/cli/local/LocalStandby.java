@@ -1,5 +1,6 @@
 package io.weft.cli.local;
 
+import java.util.Map;
 import io.weft.cli.common.NodeCaller;
 import io.weft.cli.keys.Secrets;
 import io.weft.client.Weft;
@@ -41,6 +42,19 @@ public final class LocalStandby {
                             first.path(ProcessSettings.TLS_CA).toString());
         }
         return layout;
+    }
+
+    /** Gives a secure primary what it needs to follow after a switch, and says whether its nodes must be started again for that. */
+    public static boolean prepareSwitch(LocalCluster primary, LocalCluster standby) throws IOException {
+        boolean changed = false;
+        for (LocalNode node : primary.nodes()) {
+            if (node.configuration().isSecure()) {
+                changed |= node.set(Map.of(
+                        ProcessSettings.FOLLOW_TOKEN_FILE.key(), TOKEN_FILE,
+                        ProcessSettings.FOLLOW_TLS_CA.key(), standby.node(1).configuration().path(ProcessSettings.TLS_CA).toString()));
+            }
+        }
+        return changed;
     }
 
     private static String addUser(LocalCluster primary) throws IOException {

@@ -1,5 +1,6 @@
 package io.weft.testing.cluster;
 
+import java.util.stream.Stream;
 import io.micrometer.core.instrument.Meter;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
@@ -57,6 +58,7 @@ public final class SimCluster {
     private final Map<Integer, Node> started = new HashMap<>();
     private final Loop observer;
     private BiConsumer<SimHost, Node> onNode = (host, node) -> {};
+    private List<String> partner = List.of();
     private Consumer<Root> onRoot = root -> {};
 
     /** Describes 2f+1 nodes with every default role. Nothing runs until {@link #start()}. */
@@ -180,7 +182,12 @@ public final class SimCluster {
     }
 
     public Weft client(String name, String rack) {
-        return Internals.on(List.of(clientMachine(name).newLoop()), addresses(), rack);
+        return Internals.on(List.of(clientMachine(name).newLoop()), Stream.concat(addresses().stream(), partner.stream()).toList(), rack);
+    }
+
+    /** Clients from now on are given these addresses too, as those of an application that is to outlast a switch. */
+    public void tellClientsOf(List<String> addresses) {
+        partner = addresses;
     }
 
     public SimMachine clientMachine(String name) {

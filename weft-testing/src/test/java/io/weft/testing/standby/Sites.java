@@ -1,5 +1,8 @@
 package io.weft.testing.standby;
 
+import io.weft.protocol.net.Loop;
+import io.weft.client.Internals;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
@@ -63,9 +66,10 @@ final class Sites {
         return machine.address().startsWith("w");
     }
 
-    /** A new one, at that cluster's site. */
+    /** A new one, at that cluster's site and with only its addresses. */
     Weft client(SimCluster cluster) {
-        return cluster.client((cluster == west ? "w-app" : "app") + clients++);
+        Loop loop = cluster.clientMachine((cluster == west ? "w-app" : "app") + clients++).newLoop();
+        return Internals.on(List.of(loop), cluster.addresses());
     }
 
     void separate() {
