@@ -30,11 +30,31 @@ That fetches up to one segment a second time for each that was open.
 
 **A change of role begins a new leader term.** Twenty parts start work in `lead`. Ending the term stops all of it, and no part needs to know about roles.
 
+## Lag and cost
+
+In the simulator: three nodes at each site, f = 1, 80 ms between the sites, 16 KiB messages from 12 publishers for 8 s. Links of 12 and 40 MiB/s give the primary peaks of 13.7 and 60 MB/s.
+The load is [a patch](alternatives/standby-load.patch). The lag is the worst that status showed.
+
+| Link, load | Replicas by hash | By load | And fetching ahead | Ack p99 without, and with the last |
+| --- | --- | --- | --- | --- |
+| 12, 8.2 MB/s (60%) | 1.7 s | 1.6 s | 0.6 s | 41.1, 41.3 ms |
+| 12, 10.4 MB/s (76%) | 3.4 s | 1.1 s | 0.8 s | 55.0, 57.2 ms |
+| 40, 27 MB/s (45%) | 2.4 s | 1.2 s | 0.6 s | 13.5, 14.6 ms |
+| 40, 35 MB/s (58%) | 3.6 s | 2.8 s | 1.1 and 1.5 s, in two seeds | 21.7, 25.6 and 19.5, 21.2 ms |
+
+A cut's bytes first cross and then spread, and the next cut waits for both. So one broker with two busy segments, or one busy segment alone, made each round longer than the last.
+Fetching ahead overlaps the two stages. Several fetches of one segment at once would do that too, but only a cut knows where records begin.
+
+The aim was a p99 that rises by under a tenth. One of five runs misses it. There the links are the limit, and a primary's broker sends every byte twice instead of once.
+Only pacing the fetches could lower that, at the cost of lag. It has not been measured between real sites.
+
 ## What failed
 
 - A segment's mark can rise without a new byte, when a held batch is released. The first version sent marks only with bytes. The comparison after each cut found that in four of four seeds, within 40 simulated seconds. After a promotion, a trim would have dropped such a segment too early.
 - Clients first learned of a switch from `Describe`. Until they asked, the old primary told them its own end of the log, which the new primary had passed: the checker found 217 to 328 such answers in each of three runs.
   Now a node ends its clients' connections when it stops ordering, names the primary in each `WELCOME`, and the last cut waits until every node knows.
+- A deleted topic's record names a version of the view, and holds back brokers that have not seen it. The standby's versions are unrelated, so after a switch the name could not be used again for as long as they were lower. A takeover now stamps the deletions anew.
+- Relays gather the whole log in blocks of 2^20 positions, so a promotion's hole was a million blocks. The view now names the holes, and each is part of one block.
 
 ## Left out
 

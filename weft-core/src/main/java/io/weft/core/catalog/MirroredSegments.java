@@ -1,5 +1,7 @@
 package io.weft.core.catalog;
 
+import java.util.Comparator;
+import io.weft.core.host.NodeSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -122,10 +124,15 @@ public final class MirroredSegments {
                         .toList();
     }
 
-    /** On a standby: completes some replicas to enough, or gives null if too few brokers will do. */
-    public @Nullable List<Member> place(long segment, List<Member> given, Predicate<Member> usable) {
-        Predicate<Member> fits = usable.and(member -> copies.counts(member.id()));
-        int from = ReplicaPlacement.anywhere(Long.hashCode(segment >> Records.LANE_BITS));
+    /** On a standby: whether replicas are as many, and as far apart, as they must be. */
+    public boolean areEnough(List<Member> replicas) {
+        return copies.placement().isEnough(replicas);
+    }
+
+    /** On a standby: completes some replicas to enough, or gives null if too few brokers will do. With none, it begins at the least broker. */
+    public @Nullable List<Member> place(List<Member> given, Predicate<Member> usable, Comparator<Member> order) {
+        Predicate<Member> fits = usable.and(member -> member.takes(NodeSettings.Role.BROKER) && copies.counts(member.id()));
+        int from = root.view().members().values().stream().filter(fits).min(order).map(Member::id).orElse(0);
         List<Member> completed = copies.placement().complete(given, from, fits);
         return completed != null ? completed : copies.placement().complete(List.of(), from, fits);
     }

@@ -1,6 +1,7 @@
 package io.weft.core.relay;
 
 import io.weft.client.read.ReadContext;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
@@ -32,8 +33,13 @@ record FeedServers(ClusterView view, int copies) {
         return new FeedServers(view, Faults.in(view, firstFaults).copies());
     }
 
-    static long blockOf(long position) {
-        return position / BLOCK_POSITIONS;
+    /** A promotion's hole is part of the block in which it begins. It would otherwise make a million. */
+    private long blockOf(long position) {
+        return PromotionHoles.in(view).before(position) / BLOCK_POSITIONS;
+    }
+
+    long endOfBlock(long position) {
+        return PromotionHoles.in(view).after((blockOf(position) + 1) * BLOCK_POSITIONS);
     }
 
     ReadPlan plan(String rack, boolean mayFetch) {

@@ -73,7 +73,7 @@ final class Sources {
     /** How far one source may reach. */
     long endOfRange(Filter filter, long from) {
         return filter.isAll() && servers().peers(cluster.self()).size() > 1
-                ? (FeedServers.blockOf(from) + 1) * FeedServers.BLOCK_POSITIONS
+                ? servers().endOfBlock(from)
                 : Long.MAX_VALUE;
     }
 

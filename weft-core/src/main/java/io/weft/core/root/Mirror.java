@@ -1,5 +1,7 @@
 package io.weft.core.root;
 
+import io.weft.core.view.PromotionHoles;
+import io.weft.core.view.ViewChange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -65,14 +67,25 @@ public final class Mirror {
                 shards.lastGeneration());
     }
 
-    /** All that are copied whole. The epochs are copied as they come. */
-    public List<SavedPart> saveParts() {
+    /**
+     * All that are copied whole. The epochs are copied as they come.
+     *
+     * @param earlier the caller's, in which this keeps what need not be saved again
+     */
+    public List<SavedPart> saveParts(Map<Object, SavedPart> earlier) {
+        Map<Object, SavedPart> known = Map.copyOf(earlier);
+        earlier.clear();
         return copied().map(part -> {
-                    ByteBuf out = Unpooled.buffer();
-                    part.save(out);
-                    return new SavedPart(part.name(), ByteBufUtil.getBytes(out));
+                    Object mark = part.changeMark();
+                    return mark == null ? save(part) : earlier.computeIfAbsent(mark, key -> known.containsKey(key) ? known.get(key) : save(part));
                 })
                 .toList();
+    }
+
+    private static SavedPart save(RootPart part) {
+        ByteBuf out = Unpooled.buffer();
+        part.save(out);
+        return new SavedPart(part.name(), ByteBufUtil.getBytes(out));
     }
 
     /** Takes the primary's counters, and those of its parts that have changed. The view must have its facts already. */
@@ -112,6 +125,7 @@ public final class Mirror {
     /** Begins a new history, whose log goes on at a position after one hole. */
     public void branchAt(long position, long random) {
         histories.branch(random);
+        machine.change(ViewChange.FactSet.of(PromotionHoles.in(machine.view()).plus(machine.end(), position)));
         machine.addHole(position);
         machine.parts().forEach(RootPart::onPromoted);
     }

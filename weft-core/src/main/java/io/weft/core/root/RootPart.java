@@ -91,6 +91,11 @@ public interface RootPart {
     /** From a command: a history has followed another, and every shard is about to get a new generation. */
     default void onHistoryBegun() {}
 
+    /** For a part that is costly to save: a value that stays equal only while {@link #save} would write the same. */
+    default @Nullable Object changeMark() {
+        return null;
+    }
+
     /** From a command on a standby: the primary's state has been loaded, which may have {@code changed} this part's. */
     default void onCutLoaded(boolean changed) {}
 

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.root.Refusal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -168,8 +169,22 @@ final class CutFollower {
                 .thenCompose(this::readRest)
                 .thenCompose(cut -> {
                     reportedEnd = cut.counters().end();
-                    return copier.copy(cut).thenCompose(copied -> load(cut, askedMs));
+                    CompletableFuture<Void> copied = copier.copy(cut);
+                    fetchAhead(copied, loop.nowNs());
+                    return copied.thenCompose(done -> load(cut, askedMs));
                 });
+    }
+
+    /** Keeps the link busy while a cut's last bytes spread in the standby, so that the next cut finds most of its own there. */
+    private void fetchAhead(CompletableFuture<?> copied, long sinceNs) {
+        loop.schedule(Times.TICK_NS, () -> {
+            if (!copied.isDone() && leadership.isActive() && loop.nowNs() - sinceNs < Times.RELAYED_CALL_NS) {
+                ask(new AskGrowth(pair.partner().id())).thenAccept(growth -> {
+                    copier.copyAhead(growth);
+                    fetchAhead(copied, sinceNs);
+                });
+            }
+        });
     }
 
     private CompletableFuture<CutPage> onRefused(AskCut ask, Throwable thrown) {

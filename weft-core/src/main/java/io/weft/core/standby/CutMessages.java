@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
@@ -52,6 +53,13 @@ final class CutMessages {
 
     @Sized
     record CutPage(long ticket, int totalBytes, byte[] bytes) {}
+
+    /** Asks how far the unclosed segments have grown, while a cut is still being copied. */
+    @Tag(0x57DB0024)
+    record AskGrowth(long pair) implements OfPartner<Growth> {}
+
+    @Sized
+    record Growth(List<Row> rows, List<Cut.Broker> brokers) {}
 
     /** A promoted standby tells its old primary, and gives its own addresses. It does nothing to a cluster of another pair. */
     @Tag(0x57DB0023)

@@ -1,5 +1,8 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.CutMessages.Growth;
+import io.weft.core.standby.CutMessages.AskGrowth;
+import java.util.HashMap;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.host.Host;
@@ -59,6 +62,7 @@ final class CutSource {
     private final RootState root;
     private final Loop loop;
     private final Map<Long, Taken> taken = new LinkedHashMap<>();
+    private final Map<Object, Mirror.SavedPart> savedParts = new HashMap<>();
     private long latestTicket;
     private byte[] latest = {};
 
@@ -93,6 +97,7 @@ final class CutSource {
     /** A snapshot has replaced the state. */
     void forget() {
         taken.clear();
+        savedParts.clear();
         latest = new byte[0];
     }
 
@@ -165,6 +170,11 @@ final class CutSource {
         });
     }
 
+    Growth onAskGrowth(AskGrowth ask) {
+        List<Row> rows = ask.pair() == pair.partner().id() ? pair.segments.unclosedRows().toList() : List.of();
+        return new Growth(rows, brokersOf(rows));
+    }
+
     CutPage onRead(ReadCut read) {
         if (read.ticket() != latestTicket || read.offset() < 0 || read.offset() >= latest.length) {
             throw new Refusal(Failure.Code.TRIMMED, "the primary no longer has that cut");
@@ -212,6 +222,8 @@ final class CutSource {
                 || ask.window() > Long.MAX_VALUE >> 16
                 || ask.standby().id() == 0) {
             throw invalid("the standby's window or its id is out of range");
+        } else if (!Pair.areAddresses(ask.standby().addresses())) {
+            throw invalid("the standby names too many addresses, or too long ones");
         } else if (!ask.history().equals(pair.history())) {
             throw invalid("the primary has begun the history " + pair.history() + remedy);
         } else if (pair.serves(ask.standby())
@@ -255,7 +267,7 @@ final class CutSource {
         problem = "";
         ClusterView view = root.view();
         Taken base = taken.get(ask.loaded().ticket());
-        List<Mirror.SavedPart> parts = pair.mirror.saveParts();
+        List<Mirror.SavedPart> parts = pair.mirror.saveParts(savedParts);
         long[] ids = base == null ? pair.segments.closedIds().toArray() : base.changed.toLongArray();
         List<Row> rows = Stream.concat(
                         Arrays.stream(ids).filter(pair.segments::isClosed).mapToObj(pair.segments::closedRow),

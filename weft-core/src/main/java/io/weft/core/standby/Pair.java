@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.view.PromotionHoles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -64,6 +65,7 @@ final class Pair {
             GivenUp.class,
             IndexPlan.class,
             LostCounts.class,
+            PromotionHoles.class,
             Rebased.class,
             RequestedTrim.class,
             Substitutes.class,
@@ -72,6 +74,7 @@ final class Pair {
             UnconfirmedLoss.class);
 
     private static final int MOST_ADDRESSES = 9;
+    private static final int LONGEST_ADDRESS = 300;
 
     /** The ceiling rises in steps of this fraction of the window, so that few cuts change the view. */
     private static final int WINDOW_STEPS = 16;
@@ -133,6 +136,11 @@ final class Pair {
                 .limit(MOST_ADDRESSES)
                 .toList();
         return new Partner(own.role(), own.id(), own.switches(), addresses, own.ceiling());
+    }
+
+    /** They go into the view, and into every WELCOME of a standby. */
+    static boolean areAddresses(List<String> addresses) {
+        return addresses.size() <= MOST_ADDRESSES && addresses.stream().allMatch(address -> address.length() <= LONGEST_ADDRESS);
     }
 
     Loaded loaded() {
@@ -240,6 +248,9 @@ final class Pair {
     }
 
     private Done supersede(Supersede command) {
+        if (!areAddresses(command.addresses())) {
+            throw new Refusal(Failure.Code.INVALID, "too many addresses, or too long ones");
+        }
         Partner own = partner();
         if (own.id() == command.pair() && (own.role() == Role.PRIMARY || own.role() == Role.STANDBY)) {
             if (own.role() == Role.PRIMARY) {
@@ -253,7 +264,7 @@ final class Pair {
     private Done begin(BeginFollowing command) {
         if (root.view().fact(Lineage.class) == null) {
             mirror.adoptHistory(command.lineage(), command.era(), command.random());
-            set(new Partner(Role.STARTING, command.random(), 0, command.primary(), 0));
+            set(new Partner(Role.STARTING, command.random(), 0, command.primary().stream().limit(MOST_ADDRESSES).toList(), 0));
         }
         return new Done();
     }

@@ -1,5 +1,7 @@
 package io.weft.core.standby;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -58,6 +60,9 @@ final class SegmentCopier {
     /** Batches go to so many of a broker's lanes, if it has them. */
     private static final int LANES = 4;
 
+    /** Less is no load, so that a light log spreads over all brokers. */
+    private static final int LEAST_LOAD_BYTES = 16 << 10;
+
     /** Of the steps that one wave has under way, for each broker. */
     private static final int STEPS_A_BROKER = 4;
 
@@ -72,6 +77,10 @@ final class SegmentCopier {
     private final Map<Session, Member> asked = new LinkedHashMap<>();
     private final Set<Member> resting = new HashSet<>();
     private final LongSet rebuilt = new LongLinkedOpenHashSet();
+
+    /** The replicas of the present cut's unclosed segments. */
+    private final Map<Long, List<Member>> growing = new HashMap<>();
+
     private long bytesLeft;
 
     SegmentCopier(Pair pair, Leadership leadership) {
@@ -101,25 +110,32 @@ final class SegmentCopier {
                 .filter(this::isLacking)
                 .sorted(Comparator.comparingLong(row -> -row.segment().id()))
                 .collect(Collectors.toCollection(ArrayDeque::new));
+        growing.clear();
         bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
-        Map<Integer, String> brokers =
-                cut.brokers().stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
-        Function<Row, Source> sources = row -> new Source(
-                cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY,
-                Arrays.stream(row.nodes())
-                        .mapToObj(brokers::get)
-                        .filter(Objects::nonNull)
-                        .toList());
+        Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
+        Function<Row, Source> sources = sourcesAt(site, cut.brokers());
         return Steps.repeat(loop, () -> left.isEmpty() ? completedFuture(false) : copyWave(nextWave(left), sources));
+    }
+
+    /** Has the replicas of growing segments fetch beyond the cut. Nothing waits for that, or counts on it. */
+    void copyAhead(CutMessages.Growth growth) {
+        Function<Row, Source> sources = sourcesAt(Source.Site.PRIMARY, growth.brokers());
+        for (Row row : growth.rows()) {
+            List<Member> replicas = growing.get(row.segment().id());
+            if (replicas != null && row.segment().kind() == Kind.BATCHES) {
+                copy(row, replicas, sources.apply(row), false);
+            }
+        }
+    }
+
+    private static Function<Row, Source> sourcesAt(Source.Site site, List<Cut.Broker> brokers) {
+        Map<Integer, String> addresses = brokers.stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
+        return row -> new Source(site, Arrays.stream(row.nodes()).mapToObj(addresses::get).filter(Objects::nonNull).toList());
     }
 
     private boolean isLacking(Row row) {
         long id = row.segment().id();
-        if (segments.isClosed(id)) {
-            return false;
-        }
-        List<Member> live = segments.liveReplicas(id);
-        return missingBytes(row) > 0 || !live.equals(segments.place(id, live, member -> true));
+        return !segments.isClosed(id) && (missingBytes(row) > 0 || !segments.areEnough(segments.liveReplicas(id)));
     }
 
     private long missingBytes(Row row) {
@@ -150,8 +166,8 @@ final class SegmentCopier {
         CompletableFuture<?> copied = (unknown.isEmpty()
                         ? completedFuture(new Done())
                         : leadership.commit(new ExpectSegments(unknown)))
-                .thenCompose(expected -> Steps.all(wave.stream()
-                        .map(row -> copy(row, sources.apply(row)).thenAccept(arrivals::add))
+                .thenCompose(expected -> Steps.all(place(wave).entrySet().stream()
+                        .map(placed -> copy(placed.getKey(), placed.getValue(), sources.apply(placed.getKey()), true).thenAccept(arrivals::add))
                         .toList()));
         return copied.handle((all, thrown) -> arrivals.isEmpty())
                 .thenCompose(
@@ -163,20 +179,46 @@ final class SegmentCopier {
                 });
     }
 
-    private CompletableFuture<Arrival> copy(Row row, Source primary) {
-        long id = row.segment().id();
+    /**
+     * A wave takes as long as its busiest broker, so the largest of the new segments go to the least busy. One that will grow is placed by
+     * the others that will. A segment for which too few brokers are left gets none.
+     */
+    private Map<Row, List<Member>> place(List<Row> wave) {
         Predicate<Member> usable = member -> !resting.contains(member);
-        List<Member> replicas = segments.place(
-                id, segments.liveReplicas(id).stream().filter(usable).toList(), usable);
-        if (replicas == null || !leadership.isActive()) {
+        Map<Member, Long> allBytes = new HashMap<>();
+        Map<Member, Long> growingBytes = new HashMap<>();
+        Map<Row, List<Member>> placed = new LinkedHashMap<>();
+        Comparator<Row> stickyFirst = Comparator.comparing(row -> segments.liveReplicas(row.segment().id()).isEmpty());
+        for (Row row : wave.stream().sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row))).toList()) {
+            long id = row.segment().id();
+            Map<Member, Long> loads = row.isClosed() ? allBytes : growingBytes;
+            List<Member> replicas = Objects.requireNonNullElse(
+                    segments.place(
+                            segments.liveReplicas(id).stream().filter(usable).toList(),
+                            usable,
+                            Comparator.<Member>comparingLong(member -> loads.getOrDefault(member, 0L) / LEAST_LOAD_BYTES)
+                                    .thenComparingLong(member -> HashCommon.mix(id + member.id()))),
+                    List.of());
+            placed.put(row, replicas);
+            growing.compute(id, (same, before) -> row.isClosed() ? null : replicas);
+            if (!replicas.isEmpty()) {
+                allBytes.merge(replicas.get(0), missingBytes(row), Long::sum);
+                growingBytes.merge(replicas.get(0), row.isClosed() ? 0 : missingBytes(row), Long::sum);
+            }
+        }
+        return placed;
+    }
+
+    private CompletableFuture<Arrival> copy(Row row, List<Member> replicas, Source primary, boolean mayRebuild) {
+        if (replicas.isEmpty() || !leadership.isActive()) {
             return failedFuture(new Steps.Stopped(
                     new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are ready and have room")));
         }
         Source first = new Source(Source.Site.OWN, List.of(replicas.get(0).address()));
-        return order(replicas.get(0), row, primary)
+        return order(replicas.get(0), row, primary, mayRebuild)
                 .thenCompose(fetched -> Steps.all(replicas.stream()
                         .skip(1)
-                        .map(other -> order(other, row, first))
+                        .map(other -> order(other, row, first, mayRebuild))
                         .toList()))
                 .thenApply(all -> new Arrival(
                         row.segment(),
@@ -187,7 +229,7 @@ final class SegmentCopier {
                         row.closedAt()));
     }
 
-    private CompletableFuture<Done> order(Member broker, Row row, Source source) {
+    private CompletableFuture<Done> order(Member broker, Row row, Source source, boolean mayRebuild) {
         Closed segment = row.segment();
         int lane = segment.kind() == Kind.BATCHES
                 ? Math.floorMod(segment.id() >> Records.LANE_BITS, LANES)
@@ -195,7 +237,7 @@ final class SegmentCopier {
         SegmentReceiver.Receive receive = new SegmentReceiver.Receive(
                 segment, source, broker.incarnation(), root.view().version());
         return call(broker, lane, receive, segment).exceptionallyCompose(thrown -> {
-            if (Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
+            if (!mayRebuild || Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
                 return failedFuture(thrown);
             } else if (!row.isClosed()) {
                 rebuilt.add(segment.id());

@@ -169,8 +169,8 @@ public final class SegmentReceiver {
                     .filter(waiter -> waiter.length <= durable)
                     .forEach(waiter -> waiter.reply.send(new Done()));
             waiters.removeIf(waiter -> waiter.length <= durable);
-            int length = order.segment.length();
-            if (isFetching || waiters.isEmpty() || received >= length || received - durable > STEP_BYTES) {
+            int length = waiters.stream().mapToInt(Waiter::length).filter(end -> end > received).min().orElse(0);
+            if (isFetching || length == 0 || received - durable > STEP_BYTES) {
                 return;
             }
             isFetching = true;

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.CutMessages.AskGrowth;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
@@ -60,6 +61,7 @@ public final class Standby implements RootPart {
         forPartner(front, AskLineage.class);
         forPartner(front, AskCut.class);
         forPartner(front, ReadCut.class);
+        forPartner(front, AskGrowth.class);
         forPartner(front, Supersede.class);
         front.onRequest(SwitchRoles.class, FrontRoutes.asAdmin(request -> request));
         front.onRequest(PlanPromotion.class, FrontRoutes.asAdmin(request -> request));
@@ -102,6 +104,7 @@ public final class Standby implements RootPart {
     public void register(Requests requests) {
         pair.register(requests);
         requests.query(AskLineage.class, source::onAskLineage);
+        requests.query(AskGrowth.class, source::onAskGrowth);
         requests.query(ReadCut.class, source::onRead);
         requests.query(
                 PlanPromotion.class, query -> pair.plan(follower == null ? 0 : follower.reportedEnd(), describe()));

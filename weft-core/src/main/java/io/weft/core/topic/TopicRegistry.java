@@ -239,6 +239,17 @@ public final class TopicRegistry implements RootPart {
         requests.routes().onRequest(DescribeTopics.class, waiters::await);
     }
 
+    @Override
+    public void onSiteChanged() {
+        store().restampDeletions(root.view().version());
+        onCutLoaded(true);
+    }
+
+    @Override
+    public @Nullable Object changeMark() {
+        return store == null ? null : List.of(store, store.changes());
+    }
+
     /** Any topic may have been deleted. */
     @Override
     public void onCutLoaded(boolean changed) {

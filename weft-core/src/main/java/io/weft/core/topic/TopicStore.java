@@ -67,6 +67,10 @@ final class TopicStore {
     private final BitSet usedNames = new BitSet();
     private long version = 1;
     private long dropped;
+
+    /** Rises whenever what {@link #save} gives may have changed. */
+    private long changes;
+
     private long partitions;
     private long deletedPartitions;
     private long bytes;
@@ -152,6 +156,7 @@ final class TopicStore {
 
     /** For a topic that is about to be created. The user is empty if it is nobody's. */
     void setOwner(String name, String user) {
+        changes++;
         owners.compute(name.intern(), (same, before) -> user.isEmpty() ? null : user.intern());
     }
 
@@ -187,10 +192,12 @@ final class TopicStore {
     }
 
     void markUsed(String name) {
+        changes++;
         usedNames.set(hash(name));
     }
 
     void markUsed(int oldHash) {
+        changes++;
         for (int bit = oldHash; bit < HASHES; bit += OLD_HASHES) {
             usedNames.set(bit);
         }
@@ -198,6 +205,7 @@ final class TopicStore {
 
     /** Stores a record under the next version. */
     void put(Topic topic) {
+        changes++;
         Topic before = find(topic.name());
         if (before != null) {
             remove(before);
@@ -227,7 +235,18 @@ final class TopicStore {
         note(new Deletion(deletion.topic, deletion.version, deletion.viewVersion, deletion.asEmpty, end));
     }
 
+    /** Another cluster's brokers have seen the deletions so far, so they count as made in this view of this one. */
+    void restampDeletions(long viewVersion) {
+        List.copyOf(deletions.values())
+                .forEach(old -> note(new Deletion(old.topic, old.version, viewVersion, old.asEmpty, old.end)));
+    }
+
+    long changes() {
+        return changes;
+    }
+
     private void note(Deletion deletion) {
+        changes++;
         deletions.put(deletion.topic, deletion);
         if (deletion.end == Long.MAX_VALUE) {
             unsettled.add(deletion.topic);
@@ -257,6 +276,7 @@ final class TopicStore {
     }
 
     private void keepName(String name) {
+        changes++;
         droppedConditional.add(name);
         bytes += NAME_BYTES + name.length();
     }
@@ -351,6 +371,7 @@ final class TopicStore {
     }
 
     private void remove(Topic topic) {
+        changes++;
         byName.remove(topic.name());
         byVersion.remove(topic.version());
         (topic.isDeleted() ? deletedIds : liveIds).remove(topic.id());

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -54,7 +55,7 @@ public final class CutWatch {
                 "bounds",
                 List.of(view.start(), pair.root.end(), pair.root.nextEpoch(), pair.history())
                         .toString());
-        pair.mirror.saveParts().forEach(part -> state.put(part.name(), digest(part.bytes())));
+        pair.mirror.saveParts(new HashMap<>()).forEach(part -> state.put(part.name(), digest(part.bytes())));
         Pair.COPIED_FACTS.forEach(type -> Optional.ofNullable(view.facts().get(Wire.tag(type)))
                 .ifPresent(fact -> state.put(type.getSimpleName(), digest(fact.value()))));
         state.put("epochs", digest(pair.epochs.cutFrom(pair.root.nextEpoch() - 1)));

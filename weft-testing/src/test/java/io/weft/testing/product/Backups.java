@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 /** Takes slow backups amid the other commands and the faults, and restores the last one that succeeded. */
 final class Backups {
     private final Stage stage;
-    private final Site site;
     private final SimMachine vault;
     private final List<Run> runs = new ArrayList<>();
     private int names;
@@ -29,7 +28,6 @@ final class Backups {
 
     Backups(Stage stage) {
         this.stage = stage;
-        this.site = new Site(stage.cluster);
         this.vault = stage.cluster.clientMachine("vault");
     }
 
@@ -43,7 +41,7 @@ final class Backups {
         long earliestNs = stage.world.nowNs();
         long confirmedEnd = stage.ledger.end();
         int files = vault.disk().paths().size();
-        CompletableFuture<Snapshot> outcome = site.beginBackup(folder);
+        CompletableFuture<Snapshot> outcome = new Site(stage.cluster).beginBackup(folder);
         stage.world.runUntil(
                 "the backup copies",
                 Stage.PATIENCE,
@@ -69,6 +67,7 @@ final class Backups {
         long end = run.outcome.join().end();
         stage.note("the operator: restore %s, which ends at %d", run.folder, end);
         assertThat(end).as("the end of %s", run.folder).isGreaterThanOrEqualTo(run.confirmedEnd);
+        Site site = new Site(stage.cluster);
         site.wipeAll();
         watch.forget();
         stage.ledger.rollBack(end, run.earliestNs, run.latestNs);
@@ -77,7 +76,7 @@ final class Backups {
         site.restartAll();
     }
 
-    /** They may refer to objects that are about to be lost. */
+    /** They may refer to objects that are about to be lost, or to a cluster that is. */
     void forget() {
         runs.clear();
     }

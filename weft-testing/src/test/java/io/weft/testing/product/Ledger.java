@@ -1,5 +1,6 @@
 package io.weft.testing.product;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.product.Removal.Path;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  * removed, so checks wait until the ledger is {@linkplain #settle settled}.
  */
 final class Ledger {
+    /** The end of each hole that a promotion has made, by its first position. */
+    final Map<Long, Long> holes = new TreeMap<>();
+
     final NavigableMap<Long, Sent> messages = new TreeMap<>();
     private final List<Removal> removals = new ArrayList<>();
     private final List<Runnable> checks = new ArrayList<>();
@@ -120,6 +124,11 @@ final class Ledger {
 
     List<Sent> ofKey(String topic, String key) {
         return byKey.getOrDefault(List.of(topic, key), List.of());
+    }
+
+    /** The positions below an end that are in no promotion's hole. */
+    LongStream positionsBelow(long end) {
+        return LongStream.iterate(holes.getOrDefault(0L, 0L), position -> position < end, position -> holes.getOrDefault(position + 1, position + 1));
     }
 
     long end() {

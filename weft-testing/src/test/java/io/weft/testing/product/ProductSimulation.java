@@ -50,7 +50,7 @@ public final class ProductSimulation {
         groups = new GroupOperator(stage, operator, audience);
         backups = new Backups(stage);
         faultsOperator = new FaultsOperator(stage, operator);
-        standbys = new Standbys(stage, watch.cuts);
+        standbys = new Standbys(stage, watch);
     }
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
@@ -81,6 +81,9 @@ public final class ProductSimulation {
                 loseAndRecover();
             }
             audit();
+            if (stage.hasStandby) {
+                changeSites();
+            }
             if (backups.hasAny() && stage.random.nextInt(ROUNDS - round) == 0) {
                 restore();
             }
@@ -151,6 +154,17 @@ public final class ProductSimulation {
             }
             recoveries.recover(audience::onRecovery);
         }));
+    }
+
+    /** The standby has three nodes, which is too few for a change of f. */
+    private void changeSites() {
+        if (stage.random.nextBoolean()) {
+            audience.leaveDuring(standbys::switchAndReturn);
+        } else if (!stage.changesFaults) {
+            backups.forget();
+            audience.leaveDuring(() -> book.renumberDuring(standbys::promote));
+        }
+        audit();
     }
 
     private void restore() {

@@ -1,5 +1,7 @@
 package io.weft.testing.product;
 
+import io.weft.core.view.Partner;
+import io.weft.testing.cluster.SimCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.archive.ArchiveCover;
@@ -36,7 +38,12 @@ final class RootWatch {
     RootWatch(Stage stage) {
         this.stage = stage;
         this.removals = new RemovalCheck(stage);
-        stage.cluster.onEachRoot(root -> {
+        watch(stage.cluster);
+    }
+
+    /** A cluster is held to the invariants while it orders, and to its primary's state while it follows. */
+    void watch(SimCluster cluster) {
+        cluster.onEachRoot(root -> {
             Consumer<List<RootPart>> check = new Voter(root.state())::check;
             root.inspect(check.andThen(cuts::watch));
         });
@@ -81,6 +88,9 @@ final class RootWatch {
         }
 
         void check(List<RootPart> parts) {
+            if (Partner.isReadOnly(root.view())) {
+                return;
+            }
             commands++;
             checkRacks(root.view());
             checkStart(ArchiveBounds.logStart(root.view()));

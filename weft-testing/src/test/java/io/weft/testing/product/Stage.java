@@ -31,9 +31,11 @@ final class Stage implements SimClients {
     private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
     private static final List<String> CLIENTS = List.of("readers", "writers", "admin");
 
-    final SimCluster cluster;
+    /** A promotion replaces it, and {@link #http}. */
+    SimCluster cluster;
+
+    SimHttp http;
     final SimWorld world;
-    final SimHttp http;
     final SplittableRandom random;
     final boolean hasBucket;
     /** Such a cluster has five nodes with every role. */
@@ -107,6 +109,15 @@ final class Stage implements SimClients {
         readSite = site;
         crashClient(0);
         listeners.clear();
+    }
+
+    /** Call it while no client runs. */
+    void moveTo(SimCluster promoted, SimHttp itsHttp) {
+        cluster = promoted;
+        http = itsHttp;
+        readAt(promoted);
+        propose(Mandate.LOG, Policy.NONE);
+        mandate.decide(Mandate.LOG, Policy.NONE);
     }
 
     /** For a new history. */

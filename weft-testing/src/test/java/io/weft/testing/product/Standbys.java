@@ -1,5 +1,7 @@
 package io.weft.testing.product;
 
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.node.http.SimHttp;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,25 +14,28 @@ import io.weft.testing.sim.SimMachine;
 import java.util.List;
 
 /**
- * Keeps a standby beside the cluster, with faults of its own. {@link CutWatch} compares the two after every cut. A new history must stop
+ * Keeps a standby beside the cluster, with faults of its own. {@link RootWatch} compares the two after every cut. A new history must stop
  * it where it is, and it is then replaced.
  */
 final class Standbys {
     private final Stage stage;
-    private final CutWatch cuts;
+    private final RootWatch watch;
+    private SimHttp http;
     private SimCluster standby;
     private int sites;
     private long spell;
 
-    Standbys(Stage stage, CutWatch cuts) {
+    Standbys(Stage stage, RootWatch watch) {
         this.stage = stage;
-        this.cuts = cuts;
+        this.watch = watch;
     }
 
     /** It makes its first copy amid whatever comes next. */
     void start() {
         standby = stage.cluster.standby("standby" + sites++ + "-", 1).init();
-        standby.onEachRoot(root -> root.inspect(cuts::watch));
+        watch.watch(standby);
+        http = new SimHttp(standby);
+        standby.machines().forEach(machine -> machine.limitMemory(MemoryUse.ARCHIVE_WRITES, 2 << 20));
         standby.ids().forEach(standby::start);
     }
 
@@ -74,7 +79,7 @@ final class Standbys {
                 report -> report.pairing() != null
                         && report.pairing().role() == Role.STANDBY
                         && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
-        assertThat(cuts.compared()).isPositive();
+        assertThat(watch.cuts.compared()).isPositive();
         return standby;
     }
 
@@ -87,6 +92,19 @@ final class Standbys {
             weft.closeAsync();
             stage.world.run(stage.upTo(ofSeconds(10)));
         }
+    }
+
+    /** Destroys the cluster once its standby has all of it, promotes that, and gives it a standby in turn. */
+    void promote() {
+        long end = catchUp().status().end();
+        stage.note("the operator: promote the standby, which ends at %d", end);
+        stage.cluster.machines().forEach(SimMachine::cutPower);
+        standby.await(standby.client("promoter").admin().standby().promote());
+        stage.moveTo(standby, http);
+        long ceiling = standby.awaitHealthy().end();
+        stage.ledger.holes.replaceAll((first, last) -> last == end ? ceiling : last);
+        stage.ledger.holes.put(end, ceiling);
+        start();
     }
 
     /** Call it after anything that may have begun a history. */

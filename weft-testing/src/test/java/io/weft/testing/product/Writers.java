@@ -58,7 +58,7 @@ final class Writers {
         publisher = null;
         stage.world.runUntil("every publish has its outcome", Stage.PATIENCE, () -> unanswered == 0);
         long end = stage.cluster.status().end();
-        LongStream.range(0, end)
+        stage.ledger.positionsBelow(end)
                 .filter(position -> !ledger.messages.containsKey(position))
                 .forEach(this::fill);
         unknown.clear();

@@ -1,5 +1,8 @@
 package io.weft.testing.standby;
 
+import java.util.stream.Stream;
+import io.weft.client.Admin;
+import java.util.ArrayList;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +55,33 @@ class FollowingTest {
         assertThat(sites.fetchedAcross).isLessThan((long) (1.1 * sites.west.metric("weft.standby.received.bytes")));
         assertThat(sites.cuts.compared()).isGreaterThan(60);
         sites.west.awaitHealthy();
+    }
+
+    /** Each link takes 12 MiB/s each way, with which the primary's peak is 13.7 MB/s. */
+    @Test
+    void atSixtyPercentOfThePeakItStaysWithinTwoSeconds() {
+        Sites sites = new Sites(new SimCluster(11, 1).set("segment.bytes", "64MiB"), 1).start();
+        Stream.concat(sites.east.machines().stream(), sites.west.machines().stream())
+                .forEach(machine -> sites.world.network().shape(machine, 12 << 20));
+        List<Publisher> publishers = Stream.generate(() -> sites.east.await(sites.client(sites.east).publisher().openAsync()))
+                .limit(10)
+                .toList();
+        Admin standby = sites.client(sites.west).admin();
+        List<Long> behindMs = new ArrayList<>();
+        int messages = 3000;
+        for (int i = 0; i < messages; i++) {
+            publishers.get(i % publishers.size()).publish("orders", new byte[16 << 10]);
+            sites.world.run(ofMillis(2));
+            if (i % 50 == 0) {
+                standby.status().thenAccept(report -> behindMs.add(report.pairing().behindMs()));
+            }
+        }
+        sites.world.run(ofSeconds(1));
+        sites.awaitCaughtUp(sites.west);
+
+        assertThat(behindMs).hasSize(60).allMatch(ms -> ms < 2000);
+        assertThat(sites.west.status().end()).isEqualTo(messages);
+        assertThat(sites.fetchedAcross).isBetween(messages * (16L << 10), (long) (1.1 * messages * (16 << 10)));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.weft.testing.standby;
 
+import io.weft.client.ReaderBuilder;
+import io.weft.client.Reader;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -91,6 +95,49 @@ class SwitchAndPromotionTest {
         sites.world.run(ofSeconds(10));
 
         assertThat(sites.west.status().start()).isBetween(1L, recent);
+    }
+
+    @Test
+    void aTopicThatThePrimaryDeletedIsCreatedAgainAfterASwitch() {
+        Sites sites = new Sites(11);
+        sites.east.start();
+        Weft weft = sites.client(sites.east);
+        Publisher publisher = sites.east.await(weft.publisher().openAsync());
+        // The primary's view gets far more versions than the standby's will have.
+        for (int i = 0; i < 300; i++) {
+            sites.east.await(publisher.publish("orders", new byte[60 << 10]));
+        }
+        sites.east.await(weft.admin().trim(300));
+        sites.east.await(weft.admin().topics().delete("orders"));
+        sites.west.start();
+        switchTo(sites, sites.west);
+
+        assertThat(sites.publish(publisher, "orders", 0, 1)).isEqualTo(300);
+    }
+
+    @Test
+    void readersOfRelaysPassTheHoleAtOnce() {
+        Sites sites = new Sites(12);
+        IntStream.range(0, 3).forEach(i -> sites.west.addNode("relay"));
+        sites.start();
+        sites.publish(sites.east.await(sites.client(sites.east).publisher().openAsync()), "orders", 0, 2);
+        sites.awaitCaughtUp(sites.west);
+        sites.east.machines().forEach(SimMachine::cutPower);
+        sites.west.await(sites.client(sites.west).admin().standby().promote());
+        sites.world.run(ofMillis(100));
+        long last = sites.publish(sites.west.await(sites.client(sites.west).publisher().openAsync()), "orders", 2, 1);
+
+        List<UnaryOperator<ReaderBuilder>> kinds = List.of(
+                reader -> reader.from(0),
+                reader -> reader.from(0).topics("orders"),
+                reader -> reader.from(0).topics("orders").group("billing").sharedByKey());
+        List<Reader> readers = Stream.of(kinds, kinds.subList(0, 2), kinds.subList(0, 2))
+                .flatMap(List::stream)
+                .map(kind -> sites.west.await(kind.apply(sites.client(sites.west).reader()).openAsync()))
+                .toList();
+        readers.forEach(reader -> assertThat(sites.readTo(last + 1, reader).values()).containsExactly("orders 0", "orders 1", "orders 2"));
+        Reader inside = sites.west.await(sites.client(sites.west).reader().from(last / 2).openAsync());
+        assertThat(sites.readTo(last + 1, inside)).containsOnlyKeys(last);
     }
 
     @Test

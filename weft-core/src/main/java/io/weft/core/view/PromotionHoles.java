@@ -1,0 +1,48 @@
+package io.weft.core.view;
+
+import java.util.Objects;
+import java.util.stream.LongStream;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+/**
+ * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for work that is
+ * planned by position before they are read.
+ *
+ * @param bounds the first position and the end of each of the latest holes, rising
+ */
+@Sized
+@Tag(0x57DB0011)
+public record PromotionHoles(long[] bounds) {
+    private static final PromotionHoles NONE = new PromotionHoles(new long[0]);
+    private static final int MOST = 64;
+
+    public static PromotionHoles in(ClusterView view) {
+        return Objects.requireNonNullElse(view.fact(PromotionHoles.class), NONE);
+    }
+
+    public PromotionHoles plus(long first, long end) {
+        return new PromotionHoles(LongStream.concat(LongStream.of(bounds), LongStream.of(first, end))
+                .skip(bounds.length == 2 * MOST ? 2 : 0)
+                .toArray());
+    }
+
+    /** The first position of the hole that has this one, or else this one. */
+    public long before(long position) {
+        for (int i = 0; i < bounds.length; i += 2) {
+            if (bounds[i] <= position && position < bounds[i + 1]) {
+                return bounds[i];
+            }
+        }
+        return position;
+    }
+
+    /** The end of the hole that a range would end inside, or else its own end. */
+    public long after(long end) {
+        for (int i = 0; i < bounds.length; i += 2) {
+            if (bounds[i] < end && end < bounds[i + 1]) {
+                return bounds[i + 1];
+            }
+        }
+        return end;
+    }
+}
