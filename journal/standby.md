@@ -55,6 +55,9 @@ Only pacing the fetches could lower that, at the cost of lag. It has not been me
   Now a node ends its clients' connections when it stops ordering, names the primary in each `WELCOME`, and the last cut waits until every node knows.
 - A deleted topic's record names a version of the view, and holds back brokers that have not seen it. The standby's versions are unrelated, so after a switch the name could not be used again for as long as they were lower. A takeover now stamps the deletions anew.
 - Relays gather the whole log in blocks of 2^20 positions, so a promotion's hole was a million blocks. The view now names the holes, and each is part of one block.
+- A standby with a tighter retention of its own took over, trimmed the whole log, and its partner copied the trim. Copying `retention.bytes` would not do, since it is for each broker. So the cut says what the primary keeps, and a standby that would keep less refuses to take over.
+- A slice that was larger than a small window waited for ever. A cut now names the end that the ceiling holds back, and the standby stores a ceiling that high.
+- A promotion left out replicas that had restarted, until they offered their copies. Meanwhile status advised a recovery. Now they stay listed, and a broker that starts reports the unclosed copies that it lacks.
 
 ## Left out
 

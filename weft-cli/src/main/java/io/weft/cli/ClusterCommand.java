@@ -145,7 +145,8 @@ final class ClusterCommand {
             rolesByNode(count).forEach((node, names) -> layout.set(node, NodeSettings.ROLES.key(), names));
             LocalCluster created = LocalCluster.create(folder.path, layout);
             if (primary != null && LocalStandby.prepareSwitch(LocalCluster.open(primary), created)) {
-                System.err.println("weft: before a switch, restart the nodes in " + primary + ", so that they can follow this cluster");
+                System.err.println("weft: before a switch, restart the nodes in " + primary
+                        + ", so that they can follow this cluster");
             }
             return created;
         }

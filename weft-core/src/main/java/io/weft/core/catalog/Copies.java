@@ -184,7 +184,7 @@ final class Copies {
         }
     }
 
-    /** An inventory waits for the segments of earlier incarnations to close, or it would leave them unchecked. A standby lists no such replica. */
+    /** An inventory waits for the segments of earlier incarnations to close, or it would leave them unchecked. A standby's brokers check those themselves. */
     private CopyPage page(AskCopies request) {
         Replica node = request.node();
         requireUp(node);

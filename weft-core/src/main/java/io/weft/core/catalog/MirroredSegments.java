@@ -1,23 +1,23 @@
 package io.weft.core.catalog;
 
-import java.util.Comparator;
-import io.weft.core.host.NodeSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Setting;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Member;
-import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -95,6 +95,17 @@ public final class MirroredSegments {
                 .filter(row -> row.segment.length() > 0);
     }
 
+    /** The broker with the lowest limit is the one that trims. */
+    public Keeping keeping() {
+        LongSummaryStatistics limits = root.view().members().values().stream()
+                .filter(member -> member.staysAs(NodeSettings.Role.BROKER))
+                .mapToLong(member -> retention.limitOf(member.id()))
+                .summaryStatistics();
+        double bytes = (double) limits.getMin() * limits.getCount() / (root.faults() + 1);
+        return new Keeping(
+                retention.retentionMs(), limits.getMin() == Setting.UNLIMITED ? Setting.UNLIMITED : (long) bytes);
+    }
+
     /** The floors, the log's clock and the pins. */
     public byte[] saveRules() {
         ByteBuf out = Unpooled.buffer();
@@ -131,8 +142,13 @@ public final class MirroredSegments {
 
     /** On a standby: completes some replicas to enough, or gives null if too few brokers will do. With none, it begins at the least broker. */
     public @Nullable List<Member> place(List<Member> given, Predicate<Member> usable, Comparator<Member> order) {
-        Predicate<Member> fits = usable.and(member -> member.takes(NodeSettings.Role.BROKER) && copies.counts(member.id()));
-        int from = root.view().members().values().stream().filter(fits).min(order).map(Member::id).orElse(0);
+        Predicate<Member> fits =
+                usable.and(member -> member.takes(NodeSettings.Role.BROKER) && copies.counts(member.id()));
+        int from = root.view().members().values().stream()
+                .filter(fits)
+                .min(order)
+                .map(Member::id)
+                .orElse(0);
         List<Member> completed = copies.placement().complete(given, from, fits);
         return completed != null ? completed : copies.placement().complete(List.of(), from, fits);
     }
@@ -155,7 +171,8 @@ public final class MirroredSegments {
         if (unclosed.contains(segment.id()) && segment.length() >= arrivedBytes(segment.id())) {
             boolean isPinned = segment.mark() == Closed.PINNED;
             long mark = isPinned ? root.end() : segment.mark();
-            unclosed.mirror(new Closed(segment.id(), segment.kind(), segment.length(), mark), arrival.replicas);
+            unclosed.mirror(
+                    new Closed(segment.id(), segment.kind(), segment.length(), mark), checkable(arrival.replicas));
             if (arrival.isClosed && !isPinned && !pins.has(segment.id())) {
                 close(segment, arrival.closedAt);
             }
@@ -218,30 +235,23 @@ public final class MirroredSegments {
         }
     }
 
-    /** From a command of a primary that stops ordering: every segment ends where it is referred to. */
-    public void closeOwn() {
+    /** From a command of a cluster that stops or begins to order: every segment ends where it is referred to, or has been confirmed. */
+    public void closeAll() {
         unclosed.closeAll();
-    }
-
-    /** From a command of a standby that takes over: every segment ends where it has been confirmed. */
-    public void closeMirrored() {
-        for (SegmentInfo info : root.view().unclosedSegments().values()) {
-            unclosed.mirror(unclosed.soFar(info), checkable(info));
-        }
-        unclosed.closeAll();
-        retention.applyStart();
     }
 
     private void close(Closed segment, long closedAt) {
         SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment.id()));
         unclosed.forget(segment.id());
         closed.lift(segment.id(), segment.mark(), closedAt);
-        closed.add(segment, IntArrayList.toList(checkable(info).stream().mapToInt(Replica::node)));
+        IntList nodes = Locator.nodes(info);
+        nodes.removeIf((int node) -> !root.view().members().containsKey(node));
+        closed.add(segment, nodes);
     }
 
-    /** One that has restarted has taken its inventory without this segment. If it still has the copy, it offers that. */
-    private List<Replica> checkable(SegmentInfo info) {
-        return info.replicas().stream()
+    /** A broker that starts checks the copies that are listed for it then. One that has restarted already would never check this one. */
+    private List<Replica> checkable(List<Replica> replicas) {
+        return replicas.stream()
                 .filter(replica -> {
                     Member member = root.view().members().get(replica.node());
                     return member != null && (!member.up() || member.incarnation() == replica.incarnation());

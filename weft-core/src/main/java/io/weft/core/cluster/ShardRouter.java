@@ -3,6 +3,7 @@ package io.weft.core.cluster;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.UnconfirmedLoss;
 import io.weft.core.view.GatheredShards;
+import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Pairing;
@@ -98,7 +99,11 @@ public final class ShardRouter {
         }
         Session session = sessionFor(bucket);
         if (session == null) {
-            cluster.loop().execute(() -> retry.accept(new Failure(Failure.Code.UNAVAILABLE, "it has no owner")));
+            Failure ownerless = Partner.isReadOnly(cluster.view())
+                            && cluster.view().shards().isEmpty()
+                    ? Partner.refusalIn(cluster.view())
+                    : new Failure(Failure.Code.UNAVAILABLE, "it has no owner");
+            cluster.loop().execute(() -> retry.accept(ownerless));
             return;
         }
         long timeoutNs =

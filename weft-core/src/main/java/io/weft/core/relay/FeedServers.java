@@ -1,11 +1,11 @@
 package io.weft.core.relay;
 
 import io.weft.client.read.ReadContext;
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Ranking;
 import java.util.List;

@@ -18,6 +18,7 @@ import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Tree;
 import io.weft.protocol.time.Times;
@@ -208,6 +209,7 @@ public final class CopyManager {
             listed.clear();
             unfit.clear();
             unsettled.addAll(LongArrayList.wrap(store.segments()));
+            noteMissingOnStandby();
         }
         unsettled.addAll(LongArrayList.wrap(store.takeCreated()));
         unsettled.addAll(reconsidered);
@@ -248,6 +250,16 @@ public final class CopyManager {
                                 closed.length > 0 || !Arrays.equals(fates.floors(), floors),
                                 () -> onFates(fates, view)));
             }
+        }
+    }
+
+    /** There a segment stays unclosed through a restart, so the inventory does not list it. A copy that is here is checked when it closes. */
+    private void noteMissingOnStandby() {
+        if (Partner.isReadOnly(cluster.view())) {
+            cluster.view().unclosedSegments().values().stream()
+                    .filter(segment -> !store.has(segment.id())
+                            && segment.replicas().stream().anyMatch(replica -> replica.node() == self.node()))
+                    .forEach(segment -> missing.add(segment.id()));
         }
     }
 

@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
-import io.weft.core.view.PromotionHoles;
-import io.weft.core.view.ViewChange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.timeline.Lineage;
+import io.weft.core.view.PromotionHoles;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,10 @@ public final class Mirror {
         earlier.clear();
         return copied().map(part -> {
                     Object mark = part.changeMark();
-                    return mark == null ? save(part) : earlier.computeIfAbsent(mark, key -> known.containsKey(key) ? known.get(key) : save(part));
+                    return mark == null
+                            ? save(part)
+                            : earlier.computeIfAbsent(
+                                    mark, key -> known.containsKey(key) ? known.get(key) : save(part));
                 })
                 .toList();
     }

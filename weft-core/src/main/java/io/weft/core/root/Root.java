@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -295,7 +296,11 @@ public final class Root implements Requests, LocalRoot {
         onLeader(
                 ReportStages.class,
                 (LeaderTerm leading, ReportStages times, Reply<Done> reply) -> reporter.onStages(times, reply));
-        routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
+        routes.onRequest(
+                AskWaiting.class,
+                (ask, reply) -> reply.send(new Waiting(
+                        node,
+                        leaderTerm != null && histories.awaitsPrimary() ? partsWaitFor() : consensus.waitingFor())));
         VoterWait wait = new VoterWait(loop, consensus);
         wait.addRoutes(routes);
         consensus.onChange(wait::onConsensusChange);
@@ -315,6 +320,10 @@ public final class Root implements Requests, LocalRoot {
                 consensus.handOver(done -> reply.send(new Done()));
             }
         });
+    }
+
+    private String partsWaitFor() {
+        return machine.parts().stream().map(RootPart::waitingFor).collect(Collectors.joining());
     }
 
     static boolean isVoter(Consensus consensus, int node) {

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.catalog.Keeping;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.root.Mirror;
 import io.weft.core.view.Partner;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param base the ticket of the cut that it goes on from, or 0 if it lists everything
  * @param isLast whether the primary has handed over, so that whoever loads it orders from then on
  * @param primary the primary's own fact, with the primary's addresses
+ * @param wantedEnd where a slice would end that the ceiling holds back. It may be larger than a window
  * @param parts those that have changed
  * @param rows the unclosed segments, and the closed ones that have changed
  * @param gone the closed segments that have been dropped
@@ -24,6 +26,8 @@ record Cut(
         long base,
         boolean isLast,
         Partner primary,
+        long wantedEnd,
+        Keeping keeping,
         Mirror.Counters counters,
         List<ViewChange.FactSet> facts,
         List<Mirror.SavedPart> parts,
@@ -43,6 +47,7 @@ record Cut(
     /** With only what the standby's root must still do to its segments. */
     Cut toLoad(List<Row> differing, long[] dropped) {
         return new Cut(
-                mark, base, isLast, primary, counters, facts, parts, epochs, rules, differing, dropped, List.of());
+                mark, base, isLast, primary, wantedEnd, keeping, counters, facts, parts, epochs, rules, differing,
+                dropped, List.of());
     }
 }

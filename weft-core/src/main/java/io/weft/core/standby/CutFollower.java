@@ -1,7 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.standby.CutMessages.AskGrowth;
-import io.weft.core.root.Refusal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -13,7 +11,9 @@ import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.host.Steps;
 import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
 import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.ReadCut;

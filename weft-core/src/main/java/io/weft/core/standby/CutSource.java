@@ -1,8 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.standby.CutMessages.Growth;
-import io.weft.core.standby.CutMessages.AskGrowth;
-import java.util.HashMap;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.host.Host;
@@ -11,8 +8,10 @@ import io.weft.core.root.Mirror;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.CutPage;
+import io.weft.core.standby.CutMessages.Growth;
 import io.weft.core.standby.CutMessages.ReadCut;
 import io.weft.core.standby.PairCommands.Confirm;
 import io.weft.core.timeline.LeaderTerms;
@@ -36,6 +35,7 @@ import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +72,7 @@ final class CutSource {
     /** Of a view that shows the hand-over, if there has been one. */
     private long handedOverVersion;
 
+    private long wantedEnd;
     private long heardNs;
     private String problem = "";
     private boolean hasLoaded = true;
@@ -99,6 +100,18 @@ final class CutSource {
         taken.clear();
         savedParts.clear();
         latest = new byte[0];
+    }
+
+    /** Whether a slice that would end there must wait for a higher ceiling. The next cut asks for one. */
+    boolean holdsBack(long end) {
+        boolean isAbove =
+                pair.partner().role() == Role.PRIMARY && end > pair.partner().ceiling();
+        wantedEnd = isAbove ? Math.max(wantedEnd, end) : wantedEnd;
+        return isAbove;
+    }
+
+    boolean isAtCeiling() {
+        return holdsBack(wantedEnd);
     }
 
     Pairing describe() {
@@ -171,7 +184,8 @@ final class CutSource {
     }
 
     Growth onAskGrowth(AskGrowth ask) {
-        List<Row> rows = ask.pair() == pair.partner().id() ? pair.segments.unclosedRows().toList() : List.of();
+        List<Row> rows =
+                ask.pair() == pair.partner().id() ? pair.segments.unclosedRows().toList() : List.of();
         return new Growth(rows, brokersOf(rows));
     }
 
@@ -281,6 +295,8 @@ final class CutSource {
                         base == null ? 0 : ask.loaded().ticket(),
                         pair.partner().role() == Role.STANDBY,
                         pair.self(),
+                        wantedEnd,
+                        pair.segments.keeping(),
                         pair.mirror.counters(),
                         Pair.COPIED_FACTS.stream()
                                 .flatMap(type -> Stream.ofNullable(view.facts().get(Wire.tag(type))))

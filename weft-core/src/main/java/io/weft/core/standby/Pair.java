@@ -1,11 +1,11 @@
 package io.weft.core.standby;
 
-import io.weft.core.view.PromotionHoles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.Keeping;
 import io.weft.core.catalog.MirroredSegments;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.Substitutes;
@@ -29,6 +29,7 @@ import io.weft.core.topicindex.IndexPlan;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Member;
 import io.weft.core.view.Partner;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.UncheckedArchive;
 import io.weft.core.view.ViewChange;
@@ -91,11 +92,11 @@ final class Pair {
     private final LongSortedSet ahead = new LongAVLTreeSet();
 
     private ByteBuf pieces = Unpooled.buffer();
-    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0);
+    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0, new Keeping(0, 0));
 
-    /** The last cut, when the standby's leader asked for it, and the time of the primary's last entry in it. */
+    /** The last cut, when the standby's leader asked for it, the time of the primary's last entry in it, and the primary's retention. */
     @Sized
-    record Loaded(Cut.Mark mark, long askedMs, long primaryMs) {}
+    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping) {}
 
     @Sized
     record SavedPair(Loaded loaded, long[] ahead, byte[] pieces) {}
@@ -140,7 +141,8 @@ final class Pair {
 
     /** They go into the view, and into every WELCOME of a standby. */
     static boolean areAddresses(List<String> addresses) {
-        return addresses.size() <= MOST_ADDRESSES && addresses.stream().allMatch(address -> address.length() <= LONGEST_ADDRESS);
+        return addresses.size() <= MOST_ADDRESSES
+                && addresses.stream().allMatch(address -> address.length() <= LONGEST_ADDRESS);
     }
 
     Loaded loaded() {
@@ -179,9 +181,23 @@ final class Pair {
                 pairing);
     }
 
+    /** Says how a standby would delete what its primary keeps, once it had taken over, or is empty. */
+    String retentionLoss() {
+        Keeping own = partner().role() == Role.STANDBY ? segments.keeping() : loaded.keeping;
+        String key = own.ms() < loaded.keeping.ms()
+                ? "retention.time"
+                : own.bytes() < loaded.keeping.bytes() ? "retention.bytes" : "";
+        return key.isEmpty()
+                ? ""
+                : "the standby's " + key
+                        + " keeps less than the primary's, so it would delete messages once it had taken over."
+                        + " It refuses to until you raise that, with `weft admin settings` on the standby";
+    }
+
+    /** It refuses unless this is a standby that may take over. */
     void requireStandby() {
         String why = switch (partner().role()) {
-            case STANDBY -> "";
+            case STANDBY -> retentionLoss();
             case STARTING -> "the standby has not finished its first copy: see `weft status`";
             case DETACHED ->
                 "this standby has been detached, so its primary may have given out any position."
@@ -226,7 +242,7 @@ final class Pair {
             if (command.handOver()) {
                 stopOrdering();
                 set(new Partner(Role.STANDBY, own.id(), own.switches() + 1, standby.addresses(), ceiling));
-                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs());
+                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs(), segments.keeping());
             }
         }
         return new Done();
@@ -234,7 +250,7 @@ final class Pair {
 
     private void stopOrdering() {
         mirror.changeSite();
-        segments.closeOwn();
+        segments.closeAll();
     }
 
     private Done detach() {
@@ -264,7 +280,12 @@ final class Pair {
     private Done begin(BeginFollowing command) {
         if (root.view().fact(Lineage.class) == null) {
             mirror.adoptHistory(command.lineage(), command.era(), command.random());
-            set(new Partner(Role.STARTING, command.random(), 0, command.primary().stream().limit(MOST_ADDRESSES).toList(), 0));
+            set(new Partner(
+                    Role.STARTING,
+                    command.random(),
+                    0,
+                    command.primary().stream().limit(MOST_ADDRESSES).toList(),
+                    0));
         }
         return new Done();
     }
@@ -306,7 +327,7 @@ final class Pair {
         mirror.load(cut.counters(), cut.parts());
         epochs.loadCut(cut.epochs());
         ahead.clear();
-        loaded = new Loaded(cut.mark(), askedMs, cut.counters().wallMs());
+        loaded = new Loaded(cut.mark(), askedMs, cut.counters().wallMs(), cut.keeping());
         onCut.accept(cut.mark().ticket());
         Partner primary = cut.primary();
         if (cut.isLast()) {
@@ -314,13 +335,9 @@ final class Pair {
             mirror.changeSite();
         } else {
             long ceiling = Math.max(partner().ceiling(), primary.ceiling());
-            boolean rises = root.end() + window - ceiling > window / WINDOW_STEPS;
-            set(new Partner(
-                    Role.STANDBY,
-                    primary.id(),
-                    primary.switches(),
-                    primary.addresses(),
-                    rises ? root.end() + window : ceiling));
+            boolean rises = root.end() + window - ceiling > window / WINDOW_STEPS || cut.wantedEnd() > ceiling;
+            long next = rises ? Math.max(root.end() + window, cut.wantedEnd()) : ceiling;
+            set(new Partner(Role.STANDBY, primary.id(), primary.switches(), primary.addresses(), next));
         }
     }
 
@@ -337,7 +354,7 @@ final class Pair {
         segments.drop(ahead.toLongArray());
         ahead.clear();
         pieces = Unpooled.buffer();
-        segments.closeMirrored();
+        segments.closeAll();
         set(partner().as(Role.PROMOTED));
         mirror.changeSite();
         mirror.branchAt(partner().ceiling(), command.random() & Long.MAX_VALUE);

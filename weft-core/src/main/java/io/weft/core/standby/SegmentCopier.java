@@ -1,7 +1,5 @@
 package io.weft.core.standby;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,12 +29,14 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,8 +129,14 @@ final class SegmentCopier {
     }
 
     private static Function<Row, Source> sourcesAt(Source.Site site, List<Cut.Broker> brokers) {
-        Map<Integer, String> addresses = brokers.stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
-        return row -> new Source(site, Arrays.stream(row.nodes()).mapToObj(addresses::get).filter(Objects::nonNull).toList());
+        Map<Integer, String> addresses =
+                brokers.stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
+        return row -> new Source(
+                site,
+                Arrays.stream(row.nodes())
+                        .mapToObj(addresses::get)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     private boolean isLacking(Row row) {
@@ -167,7 +173,8 @@ final class SegmentCopier {
                         ? completedFuture(new Done())
                         : leadership.commit(new ExpectSegments(unknown)))
                 .thenCompose(expected -> Steps.all(place(wave).entrySet().stream()
-                        .map(placed -> copy(placed.getKey(), placed.getValue(), sources.apply(placed.getKey()), true).thenAccept(arrivals::add))
+                        .map(placed -> copy(placed.getKey(), placed.getValue(), sources.apply(placed.getKey()), true)
+                                .thenAccept(arrivals::add))
                         .toList()));
         return copied.handle((all, thrown) -> arrivals.isEmpty())
                 .thenCompose(
@@ -188,15 +195,19 @@ final class SegmentCopier {
         Map<Member, Long> allBytes = new HashMap<>();
         Map<Member, Long> growingBytes = new HashMap<>();
         Map<Row, List<Member>> placed = new LinkedHashMap<>();
-        Comparator<Row> stickyFirst = Comparator.comparing(row -> segments.liveReplicas(row.segment().id()).isEmpty());
-        for (Row row : wave.stream().sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row))).toList()) {
+        Comparator<Row> stickyFirst = Comparator.comparing(
+                row -> segments.liveReplicas(row.segment().id()).isEmpty());
+        for (Row row : wave.stream()
+                .sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row)))
+                .toList()) {
             long id = row.segment().id();
             Map<Member, Long> loads = row.isClosed() ? allBytes : growingBytes;
             List<Member> replicas = Objects.requireNonNullElse(
                     segments.place(
                             segments.liveReplicas(id).stream().filter(usable).toList(),
                             usable,
-                            Comparator.<Member>comparingLong(member -> loads.getOrDefault(member, 0L) / LEAST_LOAD_BYTES)
+                            Comparator.<Member>comparingLong(
+                                            member -> loads.getOrDefault(member, 0L) / LEAST_LOAD_BYTES)
                                     .thenComparingLong(member -> HashCommon.mix(id + member.id()))),
                     List.of());
             placed.put(row, replicas);

@@ -169,7 +169,11 @@ public final class SegmentReceiver {
                     .filter(waiter -> waiter.length <= durable)
                     .forEach(waiter -> waiter.reply.send(new Done()));
             waiters.removeIf(waiter -> waiter.length <= durable);
-            int length = waiters.stream().mapToInt(Waiter::length).filter(end -> end > received).min().orElse(0);
+            int length = waiters.stream()
+                    .mapToInt(Waiter::length)
+                    .filter(end -> end > received)
+                    .min()
+                    .orElse(0);
             if (isFetching || length == 0 || received - durable > STEP_BYTES) {
                 return;
             }

@@ -1,6 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.standby.CutMessages.AskGrowth;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
@@ -16,6 +15,7 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.standby.CutMessages.AskCut;
+import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.OfPartner;
@@ -29,11 +29,13 @@ import io.weft.protocol.admin.StandbyMessages.Promote;
 import io.weft.protocol.admin.StandbyMessages.SwitchRoles;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +49,6 @@ public final class Standby implements RootPart {
     private final CutSource source;
     private @Nullable Leadership leadership;
     private @Nullable CutFollower follower;
-
-    /** The last ceiling for which a slice was refused. It is only for the status. */
-    private long refusedAtCeiling = -1;
 
     public Standby(Host host, Root root, Catalog catalog, EpochLog epochs) {
         this.host = host;
@@ -128,25 +127,32 @@ public final class Standby implements RootPart {
 
     @Override
     public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
-        Partner partner = pair.partner();
-        if (partner.role() != Role.PRIMARY || pair.root.end() + slice.messages() <= partner.ceiling()) {
-            return null;
-        }
-        refusedAtCeiling = partner.ceiling();
-        return new Failure(Failure.Code.UNAVAILABLE, "the cluster waits for " + AT_CEILING);
+        return source.holdsBack(pair.root.end() + slice.messages())
+                ? new Failure(Failure.Code.UNAVAILABLE, "the cluster waits for " + AT_CEILING)
+                : null;
+    }
+
+    @Override
+    public List<Status.Warning> warnings(long wallMs) {
+        String loss = pair.retentionLoss();
+        return loss.isEmpty()
+                ? List.of()
+                : List.of(new Status.Warning(pair.root.view().leader(), "retention", loss));
     }
 
     @Override
     public String waitingFor() {
         Partner partner = pair.partner();
-        if (partner.role() == Role.STARTING) {
+        if (pair.mirror.awaitsPrimary()) {
+            return "its primary, as a new standby: " + describe().problem();
+        } else if (partner.role() == Role.STARTING) {
             String problem = describe().problem();
             return "its first copy of the primary: "
                     + (problem.isEmpty() && follower != null
                             ? (follower.bytesLeft() >> 20) + " MiB are left"
                             : problem);
         }
-        return partner.role() == Role.PRIMARY && refusedAtCeiling == partner.ceiling() ? AT_CEILING : "";
+        return source.isAtCeiling() ? AT_CEILING : "";
     }
 
     @Override

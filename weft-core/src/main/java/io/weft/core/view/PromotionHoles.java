@@ -1,9 +1,10 @@
 package io.weft.core.view;
 
-import java.util.Objects;
-import java.util.stream.LongStream;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
 /**
  * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for work that is
  * planned by position before they are read.

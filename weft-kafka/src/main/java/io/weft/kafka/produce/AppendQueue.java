@@ -11,6 +11,7 @@ import io.weft.client.PublisherBuilder;
 import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.common.Futures;
 import io.weft.protocol.batch.Batches;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -209,6 +210,10 @@ abstract class AppendQueue {
         if (Futures.is(thrown, Failure.Code.FULL)) {
             LOG.warn("A Kafka producer was refused: {}", Futures.cause(thrown).getMessage());
             return Errors.KAFKA_STORAGE_ERROR;
+        }
+        String message = String.valueOf(Futures.cause(thrown).getMessage());
+        if (Pairing.isRefusal(message)) {
+            LOG.warn("A Kafka producer was refused: {}", message);
         }
         return Futures.is(thrown, Failure.Code.FENCED) ? ifFenced() : Errors.REQUEST_TIMED_OUT;
     }

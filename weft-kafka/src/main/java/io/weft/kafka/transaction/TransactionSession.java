@@ -10,6 +10,7 @@ import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.transaction.ProducerMessages.CheckProducer;
@@ -252,7 +253,7 @@ public final class TransactionSession {
         return Gateway.ask(weft, request).exceptionally(thrown -> {
             String message = String.valueOf(Futures.cause(thrown).getMessage());
             boolean tooNew = message.contains(Request.TOO_NEW.message());
-            if (tooNew || Futures.is(thrown, Failure.Code.FULL)) {
+            if (tooNew || Pairing.isRefusal(message) || Futures.is(thrown, Failure.Code.FULL)) {
                 LOG.warn("A transactional producer was refused: {}", message);
             }
             throw (tooNew ? Errors.UNSUPPORTED_VERSION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception(message);

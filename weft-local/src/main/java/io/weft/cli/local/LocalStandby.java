@@ -1,6 +1,5 @@
 package io.weft.cli.local;
 
-import java.util.Map;
 import io.weft.cli.common.NodeCaller;
 import io.weft.cli.keys.Secrets;
 import io.weft.client.Weft;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Lays out a {@link LocalCluster} as the standby of another. */
 public final class LocalStandby {
@@ -50,8 +50,13 @@ public final class LocalStandby {
         for (LocalNode node : primary.nodes()) {
             if (node.configuration().isSecure()) {
                 changed |= node.set(Map.of(
-                        ProcessSettings.FOLLOW_TOKEN_FILE.key(), TOKEN_FILE,
-                        ProcessSettings.FOLLOW_TLS_CA.key(), standby.node(1).configuration().path(ProcessSettings.TLS_CA).toString()));
+                        ProcessSettings.FOLLOW_TOKEN_FILE.key(),
+                        TOKEN_FILE,
+                        ProcessSettings.FOLLOW_TLS_CA.key(),
+                        standby.node(1)
+                                .configuration()
+                                .path(ProcessSettings.TLS_CA)
+                                .toString()));
             }
         }
         return changed;

@@ -53,6 +53,10 @@ public record Pairing(Role role, List<String> partner, long switches, long behin
     }
 
     public static boolean isRefusal(Failure failure) {
-        return failure.message().startsWith(REFUSAL);
+        return isRefusal(failure.message());
+    }
+
+    public static boolean isRefusal(String message) {
+        return message.contains(REFUSAL);
     }
 }

@@ -171,7 +171,7 @@ public record Status() implements Request<Status.Report> {
     /**
      * What an operator must mend on a node.
      *
-     * @param kind {@code certificate} or {@code connections}
+     * @param kind {@code certificate}, {@code connections}, or on a standby {@code retention}
      */
     @Sized
     public record Warning(int node, String kind, String detail) {}

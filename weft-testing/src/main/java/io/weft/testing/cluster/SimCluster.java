@@ -1,6 +1,5 @@
 package io.weft.testing.cluster;
 
-import java.util.stream.Stream;
 import io.micrometer.core.instrument.Meter;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
@@ -32,6 +31,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster of production nodes in a {@link SimWorld}. Nodes count from 1, and the first 2f+1 are the voters. */
 public final class SimCluster {
@@ -182,7 +182,10 @@ public final class SimCluster {
     }
 
     public Weft client(String name, String rack) {
-        return Internals.on(List.of(clientMachine(name).newLoop()), Stream.concat(addresses().stream(), partner.stream()).toList(), rack);
+        return Internals.on(
+                List.of(clientMachine(name).newLoop()),
+                Stream.concat(addresses().stream(), partner.stream()).toList(),
+                rack);
     }
 
     /** Clients from now on are given these addresses too, as those of an application that is to outlast a switch. */

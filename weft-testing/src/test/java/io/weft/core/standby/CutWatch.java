@@ -1,6 +1,5 @@
 package io.weft.core.standby;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -11,6 +10,7 @@ import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.wire.Wire;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

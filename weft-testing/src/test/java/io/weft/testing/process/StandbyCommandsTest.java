@@ -1,18 +1,19 @@
 package io.weft.testing.process;
 
-import io.weft.cli.local.Layout;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.weft.client.Weft;
-import io.weft.cli.local.LocalNode;
-import io.weft.cli.local.LocalCluster;
-import java.nio.file.Files;
-import io.weft.cli.local.LocalStandby;
-import java.util.stream.IntStream;
-import io.weft.client.Publisher;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
+import io.weft.cli.local.LocalStandby;
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,30 +27,50 @@ class StandbyCommandsTest {
             Path token = east.folder().resolve("admin.token");
             Path both = Files.writeString(
                     folder.resolve("both.pem"),
-                    Files.readString(east.folder().resolve("ca.pem")) + Files.readString(west.folder().resolve("ca.pem")));
+                    Files.readString(east.folder().resolve("ca.pem"))
+                            + Files.readString(west.folder().resolve("ca.pem")));
             String secure = "--tls-ca " + both + " --token-file " + token;
             Cli atEast = Cli.at(east.servers());
             Cli atWest = Cli.at(west.servers());
-            assertThat(atWest.feed("x\n", "publish --topic orders", secure).expect(1).err()).contains("only serves readers", east.node(1).address());
+            assertThat(atWest.feed("x\n", "publish --topic orders", secure)
+                            .expect(1)
+                            .err())
+                    .contains("only serves readers", east.node(1).address());
             assertThat(atWest.run("admin switch", secure).expect(1).err()).contains("set follow.token.file");
-            assertThat(atEast.run("read --tls-ca", both, "--token-file", east.folder().resolve("follow.token")).expect(1).err())
-                    .contains("may read no topic");
             assertThat(LocalStandby.prepareSwitch(east, west)).isTrue();
             east.down();
             east.up();
 
             int count = 0;
-            try (Weft weft = Weft.builder(east.servers()).token(both, Files.readString(token).strip()).connect();
+            try (Weft weft = Weft.builder(east.servers())
+                            .token(both, Files.readString(token).strip())
+                            .connect();
                     Publisher publisher = weft.publisher().open()) {
                 Process switching = atWest.start("admin switch", secure);
                 for (int after = 0; after < 200; after += switching.isAlive() ? 0 : 1) {
-                    assertThat(publisher.publish("orders", String.valueOf(count).getBytes(UTF_8)).join()).isEqualTo(count++);
+                    assertThat(publisher
+                                    .publish("orders", String.valueOf(count).getBytes(UTF_8))
+                                    .join())
+                            .isEqualTo(count++);
                 }
                 assertThat(Cli.finish(switching).expect(0).err()).contains("is the primary now");
             }
-            List<String> values = IntStream.range(0, count).mapToObj(String::valueOf).toList();
-            assertThat(atWest.run("status --json", secure).expect(0).out()).contains("\"standby\":{\"role\":\"primary\"");
-            assertThat(atEast.run("read --from 0 --count", count, "--follow", secure).expect(0).lines()).isEqualTo(values);
+            assertThat(atWest.run(
+                                    "read --tls-ca",
+                                    both,
+                                    "--token-file",
+                                    east.folder().resolve("follow.token"))
+                            .expect(1)
+                            .err())
+                    .contains("may read no topic");
+            List<String> values =
+                    IntStream.range(0, count).mapToObj(String::valueOf).toList();
+            assertThat(atWest.run("status --json", secure).expect(0).out())
+                    .contains("\"standby\":{\"role\":\"primary\"");
+            assertThat(atEast.run("read --from 0 --count", count, "--follow", secure)
+                            .expect(0)
+                            .lines())
+                    .isEqualTo(values);
 
             for (LocalNode node : west.nodes()) {
                 node.kill();
@@ -58,7 +79,9 @@ class StandbyCommandsTest {
             assertThat(atEast.run("status", secure).expect(0).out()).contains("It is a standby");
             atEast.run("admin promote --accept-data-loss", secure).expect(0);
             atEast.feed(count + "\n", "publish --topic orders", secure).expect(0);
-            assertThat(atEast.run("read --from 0", secure).expect(0).lines()).startsWith(values.toArray(String[]::new)).hasSize(count + 1);
+            assertThat(atEast.run("read --from 0", secure).expect(0).lines())
+                    .startsWith(values.toArray(String[]::new))
+                    .hasSize(count + 1);
             atEast.run("admin detach", secure).expect(0);
             assertThat(atEast.run("status --json", secure).expect(0).out()).contains("\"standby\":null");
         }

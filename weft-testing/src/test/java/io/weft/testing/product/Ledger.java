@@ -1,6 +1,5 @@
 package io.weft.testing.product;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.product.Removal.Path;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -128,7 +128,10 @@ final class Ledger {
 
     /** The positions below an end that are in no promotion's hole. */
     LongStream positionsBelow(long end) {
-        return LongStream.iterate(holes.getOrDefault(0L, 0L), position -> position < end, position -> holes.getOrDefault(position + 1, position + 1));
+        return LongStream.iterate(
+                holes.getOrDefault(0L, 0L),
+                position -> position < end,
+                position -> holes.getOrDefault(position + 1, position + 1));
     }
 
     long end() {

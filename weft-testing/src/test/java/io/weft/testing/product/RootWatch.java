@@ -1,7 +1,5 @@
 package io.weft.testing.product;
 
-import io.weft.core.view.Partner;
-import io.weft.testing.cluster.SimCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.archive.ArchiveCover;
@@ -14,7 +12,9 @@ import io.weft.core.standby.CutWatch;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.protocol.topic.Topic;
+import io.weft.testing.cluster.SimCluster;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

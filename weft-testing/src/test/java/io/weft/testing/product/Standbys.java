@@ -1,14 +1,13 @@
 package io.weft.testing.product;
 
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.node.http.SimHttp;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Weft;
-import io.weft.core.standby.CutWatch;
 import io.weft.core.timeline.Lineage;
+import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /** Publishes to all topics in the background, with conditions where a topic takes those, and enters what is acknowledged in the ledger. */
 final class Writers {
@@ -58,7 +57,8 @@ final class Writers {
         publisher = null;
         stage.world.runUntil("every publish has its outcome", Stage.PATIENCE, () -> unanswered == 0);
         long end = stage.cluster.status().end();
-        stage.ledger.positionsBelow(end)
+        stage.ledger
+                .positionsBelow(end)
                 .filter(position -> !ledger.messages.containsKey(position))
                 .forEach(this::fill);
         unknown.clear();

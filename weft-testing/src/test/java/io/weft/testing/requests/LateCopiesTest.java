@@ -97,6 +97,7 @@ class LateCopiesTest {
             "KeepPresent",
             "ListGroups",
             "ListLeftKeys",
+            "PlanPromotion",
             "ListProducers",
             "ListSettings",
             "ListUnfitBrokers",
@@ -116,7 +117,7 @@ class LateCopiesTest {
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Only a recovery undoes {@code AcceptRepeats}. Consent to a
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would. A backup's
-     * requests are in {@link LateBackupTest}.
+     * requests are in {@link LateBackupTest}, and a standby's in {@code SwitchAndPromotionTest}.
      */
     private static final Set<String> WITHOUT_A_CASE = Set.of(
             "ChangeCluster",
@@ -128,7 +129,10 @@ class LateCopiesTest {
             "BeginBackup",
             "RenewBackup",
             "KeepBackup",
-            "ReleaseHold");
+            "ReleaseHold",
+            "SwitchRoles",
+            "Promote",
+            "Detach");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {

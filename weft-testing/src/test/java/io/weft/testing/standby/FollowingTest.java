@@ -1,24 +1,24 @@
 package io.weft.testing.standby;
 
-import java.util.stream.Stream;
-import io.weft.client.Admin;
-import java.util.ArrayList;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,7 +63,8 @@ class FollowingTest {
         Sites sites = new Sites(new SimCluster(11, 1).set("segment.bytes", "64MiB"), 1).start();
         Stream.concat(sites.east.machines().stream(), sites.west.machines().stream())
                 .forEach(machine -> sites.world.network().shape(machine, 12 << 20));
-        List<Publisher> publishers = Stream.generate(() -> sites.east.await(sites.client(sites.east).publisher().openAsync()))
+        List<Publisher> publishers = Stream.generate(() ->
+                        sites.east.await(sites.client(sites.east).publisher().openAsync()))
                 .limit(10)
                 .toList();
         Admin standby = sites.client(sites.west).admin();
@@ -73,7 +74,8 @@ class FollowingTest {
             publishers.get(i % publishers.size()).publish("orders", new byte[16 << 10]);
             sites.world.run(ofMillis(2));
             if (i % 50 == 0) {
-                standby.status().thenAccept(report -> behindMs.add(report.pairing().behindMs()));
+                standby.status()
+                        .thenAccept(report -> behindMs.add(report.pairing().behindMs()));
             }
         }
         sites.world.run(ofSeconds(1));
@@ -182,7 +184,8 @@ class FollowingTest {
         sites.world.run(ofSeconds(5));
 
         assertThat(sites.east.status().pairing()).isNull();
-        assertThat(sites.west.node(1).lineage()).isNull();
+        sites.west.awaitStatus(
+                "it says why", report -> report.waitingFor().contains("object store cannot have a standby"));
     }
 
     @Test

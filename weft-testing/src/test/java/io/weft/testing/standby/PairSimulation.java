@@ -1,27 +1,28 @@
 package io.weft.testing.standby;
 
-import io.weft.testing.sim.SimWorld;
-import io.weft.client.Weft;
-import io.weft.testing.cluster.RandomFaults;
-import java.util.stream.Stream;
-import java.util.List;
-import java.time.Duration;
-import io.weft.protocol.front.Status;
-import java.util.SplittableRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.weft.client.Publisher;
-import java.util.TreeMap;
-import io.weft.testing.sim.SimMachine;
-import java.util.SortedMap;
-import io.weft.testing.cluster.Simulation;
+import io.weft.client.Weft;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.RandomFaults;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
-import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
-import static java.time.Duration.ofMillis;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.weft.protocol.front.Pairing.Role;
+import io.weft.testing.cluster.Simulation;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One seed's run of two clusters of a random shape, with random faults at both. First they switch to and fro under checked load, which
@@ -64,14 +65,21 @@ public final class PairSimulation {
             for (SimCluster cluster : List.of(sites.east, sites.west)) {
                 if (random.nextInt(3) == 0) {
                     Weft operator = sites.client(cluster);
-                    operator.admin().standby().switchOver(ofSeconds(1), now -> {}).whenComplete((now, thrown) -> operator.closeAsync());
+                    operator.admin()
+                            .standby()
+                            .switchOver(ofSeconds(1), now -> {})
+                            .whenComplete((now, thrown) -> operator.closeAsync());
                 }
             }
             disturb();
         }
         faults.forEach(RandomFaults::heal);
         world.run(ofSeconds(15));
-        if (sites.west.awaitStatus("one orders", report -> report.pairing() != null).pairing().role() == Role.PRIMARY) {
+        if (sites.west
+                        .awaitStatus("one orders", report -> report.pairing() != null)
+                        .pairing()
+                        .role()
+                == Role.PRIMARY) {
             sites.east.await(sites.client(sites.east).admin().standby().switchOver(ofSeconds(50), now -> {}));
         }
         load.finish();
@@ -85,7 +93,11 @@ public final class PairSimulation {
     private void promoteAmidFaults() {
         long first = sites.east.status().end();
         SortedMap<Long, String> earlier = sites.readAll(sites.east);
-        Publisher publisher = sites.east.await(sites.client(sites.east).publisher().name("till").deliveryTimeout(Duration.ofHours(1)).openAsync());
+        Publisher publisher = sites.east.await(sites.client(sites.east)
+                .publisher()
+                .name("till")
+                .deliveryTimeout(Duration.ofHours(1))
+                .openAsync());
         sites.awaitCaughtUp(sites.west);
         for (int i = 0; i < 2000; i++) {
             byte[] value = (i + " ".repeat(200)).getBytes(UTF_8);
@@ -103,13 +115,16 @@ public final class PairSimulation {
         sites.west.awaitHealthy();
 
         Status.Report report = sites.west.status();
-        Publisher resumed = sites.west.await(sites.client(sites.west).publisher().name("till").openAsync());
+        Publisher resumed = sites.west.await(
+                sites.client(sites.west).publisher().name("till").openAsync());
         SortedMap<Long, String> expected = new TreeMap<>(earlier);
-        LongStream.range(0, resumed.orderedBefore()).forEach(i -> expected.put(first + i, "till " + i + " ".repeat(200)));
+        LongStream.range(0, resumed.orderedBefore())
+                .forEach(i -> expected.put(first + i, "till " + i + " ".repeat(200)));
         expected.put(sites.publish(resumed, "after", 0, 1), "after 0");
         assertThat(expected.lastKey()).isEqualTo(report.end()).isGreaterThan(1L << 39);
         assertThat(sites.readAll(sites.west)).isEqualTo(expected.tailMap(report.start()));
-        assertThat(sites.west.await(sites.client(sites.west).admin().trim(report.end()))).isEqualTo(report.end());
+        assertThat(sites.west.await(sites.client(sites.west).admin().trim(report.end())))
+                .isEqualTo(report.end());
         assertThat(sites.readAll(sites.west)).containsOnlyKeys(report.end());
     }
 

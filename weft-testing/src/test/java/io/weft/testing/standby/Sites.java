@@ -1,13 +1,11 @@
 package io.weft.testing.standby;
 
-import io.weft.protocol.net.Loop;
-import io.weft.client.Internals;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
@@ -15,11 +13,13 @@ import io.weft.core.standby.CutWatch;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork;
 import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,8 @@ final class Sites {
 
     /** A new one, at that cluster's site and with only its addresses. */
     Weft client(SimCluster cluster) {
-        Loop loop = cluster.clientMachine((cluster == west ? "w-app" : "app") + clients++).newLoop();
+        Loop loop = cluster.clientMachine((cluster == west ? "w-app" : "app") + clients++)
+                .newLoop();
         return Internals.on(List.of(loop), cluster.addresses());
     }
 

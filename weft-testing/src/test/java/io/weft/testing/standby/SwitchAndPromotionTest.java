@@ -1,19 +1,23 @@
 package io.weft.testing.standby;
 
-import io.weft.client.ReaderBuilder;
-import io.weft.client.Reader;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Admin;
 import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
 import io.weft.client.Transaction;
 import io.weft.client.Weft;
+import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
+import io.weft.protocol.admin.ChangeMessages.Ticket;
+import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.Promote;
 import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
+import io.weft.protocol.admin.StandbyMessages.SwitchRoles;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.front.Status;
@@ -26,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,7 +131,8 @@ class SwitchAndPromotionTest {
         sites.east.machines().forEach(SimMachine::cutPower);
         sites.west.await(sites.client(sites.west).admin().standby().promote());
         sites.world.run(ofMillis(100));
-        long last = sites.publish(sites.west.await(sites.client(sites.west).publisher().openAsync()), "orders", 2, 1);
+        long last = sites.publish(
+                sites.west.await(sites.client(sites.west).publisher().openAsync()), "orders", 2, 1);
 
         List<UnaryOperator<ReaderBuilder>> kinds = List.of(
                 reader -> reader.from(0),
@@ -133,11 +140,81 @@ class SwitchAndPromotionTest {
                 reader -> reader.from(0).topics("orders").group("billing").sharedByKey());
         List<Reader> readers = Stream.of(kinds, kinds.subList(0, 2), kinds.subList(0, 2))
                 .flatMap(List::stream)
-                .map(kind -> sites.west.await(kind.apply(sites.client(sites.west).reader()).openAsync()))
+                .map(kind -> sites.west.await(
+                        kind.apply(sites.client(sites.west).reader()).openAsync()))
                 .toList();
-        readers.forEach(reader -> assertThat(sites.readTo(last + 1, reader).values()).containsExactly("orders 0", "orders 1", "orders 2"));
-        Reader inside = sites.west.await(sites.client(sites.west).reader().from(last / 2).openAsync());
+        readers.forEach(reader -> assertThat(sites.readTo(last + 1, reader).values())
+                .containsExactly("orders 0", "orders 1", "orders 2"));
+        Reader inside = sites.west.await(
+                sites.client(sites.west).reader().from(last / 2).openAsync());
         assertThat(sites.readTo(last + 1, inside)).containsOnlyKeys(last);
+    }
+
+    @Test
+    void aBatchThatIsLargerThanTheWindowIsOrdered() {
+        Sites sites = new Sites(13);
+        sites.west.set("follow.window", "1000");
+        sites.start();
+
+        assertThat(sites.publish(
+                        sites.east.await(sites.client(sites.east).publisher().openAsync()), "orders", 0, 5000))
+                .isEqualTo(4999);
+        assertThat(sites.east.status().waitingFor()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"retention.bytes=1MiB", "retention.time=1h"})
+    void aStandbyThatWouldKeepLessDoesNotTakeOver(String setting) {
+        String key = setting.split("=")[0];
+        Sites sites = new Sites(14);
+        sites.west.set(key, setting.split("=")[1]);
+        sites.start();
+        Admin admin = sites.client(sites.west).admin();
+
+        assertThat(sites.west.status().warnings()).singleElement().asString().contains(key);
+        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining(key + " keeps less");
+        assertThatThrownBy(() -> sites.west.await(admin.standby().promote())).hasMessageContaining(key + " keeps less");
+        sites.west.await(admin.changeSettings(Map.of(key, "unlimited")));
+        switchTo(sites, sites.west);
+    }
+
+    @Test
+    void aStandbyThatWasRestartedWithoutItsPrimaryIsPromotedWithNoAlarm() {
+        Sites sites = new Sites(15).start();
+        sites.publish(sites.east.await(sites.client(sites.east).publisher().openAsync()), "orders", 0, 10);
+        sites.awaitCaughtUp(sites.west);
+        sites.east.machines().forEach(SimMachine::cutPower);
+        sites.west.machines().forEach(SimMachine::cutPower);
+        sites.west.machine(2).disk().wipe();
+        sites.west.ids().forEach(sites.west::start);
+        sites.world.run(ofSeconds(10));
+        sites.west.await(sites.client(sites.west).admin().standby().promote());
+
+        assertThat(sites.west.status().waitingFor()).doesNotContain("lost all their copies");
+        sites.west.awaitHealthy();
+        sites.west.machine(1).cutPower();
+        assertThat(sites.readAll(sites.west)).hasSize(10);
+    }
+
+    @Test
+    void lateCopiesOfTheCommandsChangeNothing() {
+        Sites sites = new Sites(16).start();
+        ChangeCluster promotion = ChangeCluster.of(new Ticket(1, 0), new Promote(7));
+        ChangeCluster detach = ChangeCluster.of(new Ticket(2, 0), new Detach());
+        for (SimCluster cluster : List.of(sites.east, sites.west)) {
+            cluster.await(sites.client(cluster).admin().reshard(2));
+        }
+        switchTo(sites, sites.west);
+        switchTo(sites, sites.east);
+        sites.west.ask(1, new SwitchRoles(0));
+        sites.west.ask(1, promotion);
+        sites.east.ask(1, detach);
+        sites.world.run(ofSeconds(3));
+
+        assertThat(sites.east.status().pairing())
+                .extracting(Pairing::role, Pairing::switches)
+                .containsExactly(Role.PRIMARY, 2L);
+        assertThat(sites.west.status().pairing().role()).isEqualTo(Role.STANDBY);
     }
 
     @Test
