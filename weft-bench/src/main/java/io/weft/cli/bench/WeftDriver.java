@@ -272,6 +272,7 @@ final class WeftDriver implements Driver {
         private final String answersFor;
         private boolean killed;
         private long end = -1;
+        private long reached;
         private long lastCommitNs = System.nanoTime();
 
         /** {@code answersFor} names a group that shares its keys, if this member is to see that all of them are read. */
@@ -314,7 +315,7 @@ final class WeftDriver implements Driver {
             if (end < 0) {
                 end = weft.log().bounds().end();
             }
-            long reached = position();
+            reached = position();
             if (reached >= end && !answersFor.isEmpty()) {
                 // Keys that are on their way from one member to another show in no member's position.
                 reached = weft.groups().describe(answersFor).position().orElse(from);
@@ -337,6 +338,15 @@ final class WeftDriver implements Driver {
         public void close() {
             if (killed) {
                 return;
+            }
+            if (commits && reached < end && (reader.isActive() || !answersFor.isEmpty())) {
+                LoggerFactory.getLogger(Bench.class)
+                        .warn(
+                                "a member with {} slots ends at {}, and has reached {} with its group, of {}",
+                                reader.slots().size(),
+                                reader.position(),
+                                reached,
+                                end);
             }
             if (commits) {
                 reader.commitAsync(); // Or members that close a moment later would get these messages again.

@@ -98,7 +98,7 @@ class PinnedSegmentsTest {
         desk.cluster.set("retention.bytes", "512KiB");
         Transaction open = desk.start().stage(desk.transactor("t"), "first");
         long last = 0;
-        for (int turn = 0; turn < 100; turn++) {
+        for (int turn = 0; turn < 150; turn++) {
             last = desk.publishKilobytes(60);
             open.publish("plain", bytes("small"));
             desk.run(200);
@@ -116,7 +116,7 @@ class PinnedSegmentsTest {
         desk.run(10_000);
 
         assertThat(desk.cluster.status().start()).isBetween(last / 2, trimsFirst ? last : last - 100);
-        assertThat(Desk.texts(desk.log(recent))).startsWith("recent", "first").hasSize(402);
+        assertThat(Desk.texts(desk.log(recent))).startsWith("recent", "first").hasSize(452);
         desk.publishKilobytes(4_000);
         desk.run(10_000);
         assertThat(desk.withFiles(pinned)).isEmpty();
