@@ -34,7 +34,7 @@ public final class BackgroundBudget {
     private static final long STEP_NS = 5_000_000;
 
     /** Readers may raise the delay to so many times its usual peak. */
-    private static final double PEAK_MARGIN = 1.4;
+    private static final double PEAK_MARGIN = 1.25;
 
     private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
     private double appendedBytesPerS;
