@@ -58,6 +58,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |
 | [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
+| [python-reader-ends-after-a-timeout](python-reader-ends-after-a-timeout.md) | A Python reader ended without an error once a wait for it had timed out |
+| [http-clients-cross-into-another-history](http-clients-cross-into-another-history.md) | Python's and Node's members, and publishers without a name, went on in another history |
+| [node-client-changes-header-names](node-client-changes-header-names.md) | Node's client stored a header under another name |
 | [promised-answer-cuts-reader-off](promised-answer-cuts-reader-off.md) | A reader was cut off for an answer that the node had agreed to send |
 | [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |
 | [high-peak-never-forgotten](high-peak-never-forgotten.md) | After a noisy spell, late readers could delay publishers for as long as they ran |

@@ -112,6 +112,7 @@ export class Member implements AsyncIterable<Message> {
   readonly #turns = new Turns();
   readonly #messages = this.#read();
   #stream!: Stream;
+  #history: string | undefined;
   #committed: Commits | undefined;
   #isClosed = false;
 
@@ -202,13 +203,16 @@ export class Member implements AsyncIterable<Message> {
       session_timeout_ms: options.sessionTimeoutMs,
       poll_timeout_ms: options.pollTimeoutMs,
       accept_loss: options.onLoss !== undefined,
+      history: this.#history,
       follow: true,
       paced: true,
       terse: true,
     });
     for (;;) {
       try {
-        this.#stream = new Stream(await this.#route.open(path, SILENCE_MS), this.#route, options.group);
+        const lines = await this.#route.open<Line>(path, SILENCE_MS);
+        this.#history = lines.header("weft-history");
+        this.#stream = new Stream(lines, this.#route, options.group);
         return;
       } catch (thrown) {
         await retries.after(asWeftError(thrown));

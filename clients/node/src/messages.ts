@@ -77,8 +77,9 @@ export function encode({ topic, key, value, headers, timestamp }: NewMessage): s
   if (headers) {
     const pairs = Symbol.iterator in headers ? [...(headers as Iterable<[string, Data]>)] : Object.entries(headers);
     if (pairs.length > MAX_HEADERS) throw new RangeError("a message holds up to 65,536 headers");
+    if (pairs.some(([name]) => typeof name !== "string")) throw new TypeError("a header's name must be a string");
     for (const [name, data] of pairs) size += HEADER_BYTES + sizeOf(name) + sizeOf(data);
-    line += `,"headers":[${pairs.map(([name, data]) => `{"key":${JSON.stringify(String(name))}${field("value", data)}}`)}]`;
+    line += `,"headers":[${pairs.map(([name, data]) => `{"key":${JSON.stringify(name)}${field("value", data)}}`)}]`;
   }
   if (size > MAX_MESSAGE_BYTES) throw new RangeError(`a message holds up to 1 MiB, and this has ${size} bytes`);
   if (timestamp === undefined) return `${line}}\n`;

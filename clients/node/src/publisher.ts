@@ -52,21 +52,17 @@ class BatchAck implements Ack {
   }
 }
 
-interface Session {
-  session: string;
-  history: string | undefined;
-}
-
 /** Stores messages once each, in the order of the calls. A batch that fails stops it, so none is stored after a gap. */
 export class Publisher {
   readonly #route: Route;
-  readonly #session: Session | undefined;
+  readonly #session: string | undefined;
   readonly #bufferBytes: number;
   readonly #key = randomUUID();
   readonly #unsent: Batch[] = [];
   readonly #sent: Batch[] = [];
   readonly #room = new Change();
   readonly #turns = new Turns();
+  #history: string | undefined;
   #sequence: number;
   #batchesSent = 0;
   #size = 0;
@@ -78,10 +74,12 @@ export class Publisher {
     route: Route,
     options: PublisherOptions,
     readonly count = 0,
-    session?: Session,
+    session?: string,
+    history?: string,
   ) {
     this.#route = route;
     this.#session = session;
+    this.#history = history;
     this.#sequence = count;
     this.#bufferBytes = options.bufferBytes ?? 8 << 20;
   }
@@ -93,7 +91,7 @@ export class Publisher {
     });
     const headers = { "Idempotency-Key": randomUUID() };
     const { answer, history } = await route.post<{ session: string; count: number }>(path, undefined, headers);
-    return new Publisher(route, options, answer.count, { session: answer.session, history });
+    return new Publisher(route, options, answer.count, answer.session, history);
   }
 
   /** Queues a message at once, and resolves when the buffer has room for more. */
@@ -151,10 +149,13 @@ export class Publisher {
   async #store(batch: Batch, number: number): Promise<number | WeftError> {
     const body = Buffer.from(batch.lines.join(""));
     batch.lines = [];
-    const path = target("/v1/messages", this.#session ? { ...this.#session, sequence: batch.sequence } : {});
+    const place = this.#session ? { session: this.#session, sequence: batch.sequence } : {};
+    const path = target("/v1/messages", { ...place, history: this.#history });
     const headers = this.#session ? {} : { "Idempotency-Key": this.#key, "Idempotency-Sequence": number };
     try {
-      return (await this.#route.post<{ position: number }>(path, body, headers)).answer.position;
+      const { answer, history } = await this.#route.post<{ position: number }>(path, body, headers);
+      this.#history = history;
+      return answer.position;
     } catch (thrown) {
       const error = asWeftError(thrown);
       if (error.code === "trimmed") return error.details.position ?? error;

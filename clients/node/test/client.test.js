@@ -120,7 +120,7 @@ test("a bad message is refused alone", async () => {
   await publisher.send({ topic, value: "a" });
   /** @type {any[]} */
   const bad = [{ topic: "a b" }, { value: "é".repeat(524289) }, { value: "\ud800" }, { value: 7 }, { timestamp: 1.5 }];
-  for (const fields of bad)
+  for (const fields of [...bad, { headers: [[null, "a"]] }])
     await assert.rejects(publisher.send({ topic, value: "x", ...fields }), /TypeError|RangeError/);
   await publisher.publish({ topic, value: "b" });
   assert.deepEqual(
@@ -258,6 +258,31 @@ test("messages of lost keys are not handed out", async () => {
   try {
     const member = await client.member({ group: "g" });
     assert.deepEqual(positionsOf([await next(member), await next(member)]), [1, 3]);
+  } finally {
+    client.close();
+    node.close();
+  }
+});
+
+test("publishers and members keep to their history", async () => {
+  let history = "a-0";
+  const node = http.createServer((request, answer) => {
+    const required = new URL(request.url ?? "", "http://node").searchParams.get("history") ?? history;
+    const line = { position: 0, topic: "t", headers: [], timestamp: 0, receipt: "r" };
+    answer.writeHead(required === history ? 200 : 412, { "Weft-History": history });
+    answer.end(`${JSON.stringify(required === history ? line : { error: "other_history", message: "" })}\n`);
+  });
+  node.listen(port + 2, host);
+  const client = new Weft({ servers: `${host}:${port + 2}` });
+  try {
+    const [publisher, member] = [await client.publisher(), await client.member({ group: "g" })];
+    await publisher.publish({ topic: "t", value: "a" });
+    history = "a-1";
+    await assert.rejects(publisher.publish({ topic: "t", value: "b" }), { code: "other_history" });
+    const readOn = async () => {
+      for (let left = 10; left > 0; left--) await next(member);
+    };
+    await assert.rejects(readOn, { code: "other_history" });
   } finally {
     client.close();
     node.close();

@@ -6,10 +6,12 @@ import os
 import random
 import subprocess
 import unittest
-from collections.abc import Callable
+from collections.abc import AsyncIterable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
+
+from aiohttp import web
 
 from weft import Loss, Member, Message, Weft, WeftError
 
@@ -36,6 +38,11 @@ class Link:
         self.breaks = 0
         self.open = asyncio.Event()
         self.open.set()
+        self._clients: list[asyncio.StreamWriter] = []
+
+    def cut(self) -> None:
+        for client in self._clients:
+            client.close()
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, left: int) -> None:
@@ -46,6 +53,7 @@ class Link:
                     await sink.drain()
             self.breaks += left <= 0
 
+        self._clients.append(writer)
         answers, requests = await asyncio.open_connection(HOST, PORT)
         with closing(writer), closing(requests), suppress(asyncio.CancelledError):
             ways = copy(reader, requests, 1 << 60), copy(answers, writer, self.most_bytes)
@@ -169,6 +177,20 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         rest = await self.read(start=reader.bookmark, history=reader.history)
         self.assertEqual([message.position for message in rest], positions[1:])
 
+    async def test_a_wait_for_a_message_may_be_cancelled(self) -> None:
+        async def poll(source: AsyncIterable[Message]) -> int:
+            async with asyncio.timeout(30):
+                while True:
+                    with suppress(TimeoutError):
+                        return (await asyncio.wait_for(anext(aiter(source)), 0.005)).position
+
+        async with self.weft.reader(self.topic, follow=True) as reader:
+            sources: list[AsyncIterable[Message]] = [reader, await self.join()]
+            polls = asyncio.gather(*map(poll, sources))
+            await asyncio.sleep(0.1)
+            self.link.cut()
+            self.assertEqual(await self.fill(1) * 2, await polls)
+
     async def test_keys_move_to_a_new_member_with_no_repeat(self) -> None:
         positions, first, second, revoked = await self.fill(3000), list[int](), list[int](), set[int]()
         old = await self.join(shared=True, on_revoked=revoked.update)
@@ -227,6 +249,28 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.addCleanup((await asyncio.start_server(serve, HOST, PORT + 2)).close)
         async with Weft(f"{HOST}:{PORT + 2}") as weft, weft.member("g") as member:
             self.assertEqual([(await anext(member)).position for _ in range(2)], [1, 3])
+
+    async def test_publishers_and_members_keep_to_their_history(self) -> None:
+        history = "a-0"
+
+        async def serve(request: web.BaseRequest) -> web.Response:
+            if request.query.get("history", history) != history:
+                return web.json_response({"error": "other_history", "message": ""}, status=412)
+            line = dict(position=0, topic="t", key=None, value=None, headers=[], timestamp=0, receipt="r")
+            return web.Response(text=json.dumps(line) + "\n", headers={"Weft-History": history})
+
+        node = await asyncio.get_running_loop().create_server(web.Server(serve), HOST, PORT + 2)
+        self.addCleanup(node.close)
+        async with Weft(f"{HOST}:{PORT + 2}") as weft, weft.member("g") as member:
+            with self.assertRaisesRegex(WeftError, "other_history"):
+                async with weft.publisher() as publisher:
+                    await publisher.publish("t", "a")
+                    history = "a-1"
+                    await publisher.send("t", "b")
+            with self.assertRaisesRegex(WeftError, "other_history"):
+                async with asyncio.timeout(10):
+                    async for _ in member:
+                        pass
 
     async def test_deleted_messages_are_an_error_unless_accepted(self) -> None:
         positions, losses = await self.fill(10), list[Loss]()

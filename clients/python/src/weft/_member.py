@@ -10,6 +10,7 @@ from ._errors import WeftError
 from ._http import Lines, Retries, Route, Turns, target
 from ._messages import Loss, Message
 from ._reader import SILENCE, Callback, call
+from ._step import Step
 
 _READ_AHEAD_BYTES = 16 << 20
 
@@ -84,14 +85,13 @@ class Member:
         """The slots whose messages it gets."""
         self._route = route
         self._group = group
-        self._path = target(
-            "/v1/messages", {**parameters, "group": group, "follow": True, "terse": True, "paced": True}
-        )
+        self._parameters = {**parameters, "group": group, "follow": True, "terse": True, "paced": True}
         self._listener = listener
         self._stream: _Stream | None = None
         self._committed: Commits | None = None
         self._is_closed = False
         self._retries: Retries | None = None
+        self._rejoining = Step(self._rejoin)
         self._turns = Turns()
 
     async def __aenter__(self) -> Self:
@@ -102,6 +102,7 @@ class Member:
         """Waits for its commits, and leaves. Its keys move at once."""
         self._is_closed = True
         try:
+            await self._rejoining.stop()
             with suppress(WeftError):
                 await self.flush()
         finally:
@@ -140,24 +141,27 @@ class Member:
                 stream.commits.on_notice(line["receipt"])
             elif stream.error:
                 await self._lose(self.slots)
-                self._retries = self._retries or Retries(self._route, math.inf)
-                await self._retries.after(stream.error)
-                await self._join(self._retries)
+                await self._rejoining.wait()
             else:
                 stream.commits.on_starved()
                 stream.news.clear()
                 await stream.news.wait()
         raise StopAsyncIteration
 
+    async def _rejoin(self) -> None:
+        if self._stream and self._stream.error and not self._is_closed:
+            self._retries = self._retries or Retries(self._route, math.inf)
+            await self._retries.after(self._stream.error)
+            await self._join(self._retries)
+
     async def _join(self, retries: Retries) -> None:
-        while not self._is_closed:
+        while True:
             try:
-                lines = await self._route.open(self._path, SILENCE)
+                lines = await self._route.open(target("/v1/messages", self._parameters), SILENCE)
             except WeftError as error:
                 await retries.after(error)
             else:
-                if self._is_closed:
-                    return lines.close()
+                self._parameters["history"] = lines.headers.get("Weft-History")
                 self._stream = _Stream(lines, self._route, self._group)
                 return
 

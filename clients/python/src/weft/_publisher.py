@@ -158,12 +158,13 @@ class Publisher:
         body = b"".join(batch.lines)
         batch.lines.clear()
         if self._session is None:
-            path, headers = "/v1/messages", {"Idempotency-Key": self._key, "Idempotency-Sequence": str(number)}
+            place, headers = {}, {"Idempotency-Key": self._key, "Idempotency-Sequence": str(number)}
         else:
-            place = {"session": self._session, "sequence": batch.sequence, "history": self._history}
-            path, headers = target("/v1/messages", place), None
+            place, headers = {"session": self._session, "sequence": batch.sequence}, None
         try:
-            return int((await self._route.post(path, body, headers))[0]["position"])
+            path = target("/v1/messages", {**place, "history": self._history})
+            answer, self._history = await self._route.post(path, body, headers)
+            return int(answer["position"])
         except WeftError as error:
             if error.code == "trimmed" and "position" in error.details:
                 return int(error.details["position"])

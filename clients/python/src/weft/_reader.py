@@ -1,12 +1,13 @@
 import inspect
 import math
-from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing, closing
-from typing import Self, TypeVar
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Self, TypeVar
 
 from ._errors import WeftError
 from ._http import Lines, Retries, Route, target
 from ._messages import Loss, Message
+from ._step import Step
 
 T = TypeVar("T")
 Callback = Callable[[T], object] | None
@@ -49,7 +50,9 @@ class Reader:
         self._from = str(start)
         self._next: int | None = None
         self._lines: Lines | None = None
-        self._messages = self._read()
+        self._due: deque[dict[str, Any]] = deque()
+        self._receiving = Step(self._receive)
+        self._has_ended = False
 
     @property
     def bookmark(self) -> str:
@@ -62,16 +65,28 @@ class Reader:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        self._has_ended = True
+        await self._receiving.stop()
         if self._lines:
             self._lines.close()
-        if not self._messages.ag_running:  # type: ignore[attr-defined]
-            await self._messages.aclose()
-        self._lines = None
+            await self._lines.lists.aclose()
 
-    def __aiter__(self) -> AsyncGenerator[Message]:
+    def __aiter__(self) -> Self:
         if not self._lines:
             raise RuntimeError("use the reader inside `async with`")
-        return self._messages
+        return self
+
+    async def __anext__(self) -> Message:
+        while not self._has_ended:
+            if not self._due:
+                await self._receiving.wait()
+            elif "position" in (line := self._due.popleft()):
+                self._next = line["position"] + 1
+                return Message(line)
+            elif "from" in line:
+                self._go_on_from(line["from"])
+                self._has_ended = not self._follow
+        raise StopAsyncIteration
 
     async def _connect(self, retries: Retries) -> None:
         while True:
@@ -85,30 +100,19 @@ class Reader:
                 self._go_on_from(self._lines.headers["Weft-Bookmark"])
                 return
 
-    async def _read(self) -> AsyncGenerator[Message]:
+    async def _receive(self) -> None:
         retries = None
-        while lines := self._lines:
+        while not self._due:
+            assert self._lines
             try:
-                with closing(lines):
-                    async with aclosing(lines.lists) as lists:
-                        async for received, _ in lists:
-                            for line in received:
-                                retries = None
-                                if "position" in line:
-                                    self._next = line["position"] + 1
-                                    yield Message(line)
-                                elif "from" in line:
-                                    self._go_on_from(line["from"])
-                                    if not self._follow:
-                                        return
-                raise WeftError("unreachable", "the stream was cut short")
+                if not (received := await anext(self._lines.lists, None)):
+                    raise WeftError("unreachable", "the stream was cut short")
+                self._due.extend(received[0])
             except WeftError as error:
-                if self._lines:
-                    retries = retries or Retries(
-                        self._route, math.inf if self._follow else self._route.transport.timeout
-                    )
-                    await self._recover(error, retries)
-                    await self._connect(retries)
+                self._lines.close()
+                retries = retries or Retries(self._route, math.inf if self._follow else self._route.transport.timeout)
+                await self._recover(error, retries)
+                await self._connect(retries)
 
     async def _recover(self, error: WeftError, retries: Retries) -> None:
         if error.code != "trimmed" or not self._on_loss:

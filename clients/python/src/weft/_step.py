@@ -1,0 +1,24 @@
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+
+class Step:
+    """Work that goes on when the wait for it is cancelled, as by `asyncio.wait_for`. The next wait takes it up."""
+
+    def __init__(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self._work = work
+        self._task: asyncio.Task[None] | None = None
+
+    async def wait(self) -> None:
+        """Begins the work, unless it is under way. Once it has failed, every wait raises that."""
+        if not self._task or (self._task.done() and not (self._task.cancelled() or self._task.exception())):
+            self._task = asyncio.create_task(self._work())
+        await asyncio.wait([task := self._task])
+        if not task.cancelled():
+            task.result()
+
+    async def stop(self) -> None:
+        if self._task:
+            self._task.cancel()
+            await asyncio.gather(self._task, return_exceptions=True)
