@@ -52,8 +52,9 @@ final class ProducerDesk {
 
     /** For nodes that have just started. */
     void listen() {
-        cluster.clientMachine("app").kill();
-        weft = cluster.client("app");
+        String name = "app-of-" + cluster.machine(1).address().replace(':', '-');
+        cluster.clientMachine(name).kill();
+        weft = cluster.client(name);
         listeners = cluster.ids().stream()
                 .map(node -> new SimTransactions(cluster, node))
                 .toList();
