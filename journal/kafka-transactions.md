@@ -52,3 +52,50 @@ Holding back only the partitions that move would need the assignments, which the
 
 Flink uses a new id for each task and checkpoint, and repeats a commit from any checkpoint that it restores. Ids with at most one transaction are forgotten first, and one number in each bucket says which forgotten ids are in doubt.
 Granting those of an earlier history that the backup has would be possible, but a producer that made several transactions in one epoch cannot be told from Flink. So a new history refuses them all.
+
+## Many small batches
+
+A transaction's entries go into one slice and into each checkpoint, so it may have 32,768 batches. A producer with no `linger.ms` makes thousands a second.
+
+| Option | Result |
+| --- | --- |
+| Pages of entries, stored as slices and granted together | Not built. The root would have to grant several slices as one, and checkpoints to keep stored slices alive |
+| A higher limit | Not tried. Each entry takes 56 bytes in every checkpoint of its bucket |
+| **Answer small batches later as their number grows** | Chosen. Flink, at 2,500 keyed records a second for each task over 100 partitions, had made 14,600 batches after 14 s, and 18,100 after 59 s |
+
+That producer would reach the limit after about four minutes, so pages are still the real fix. A producer that sends one batch at a time gains nothing by waiting, and is not slowed.
+
+## Real programs
+
+All ran against three nodes with f = 1.
+
+| Program | Faults | Result |
+| --- | --- | --- |
+| Kafka's copier, with random aborts | It and a node each killed, and paused for 8 s | 16,500 records, once each and in order |
+| Streams 4.4 with `exactly_once_v2`, two instances | The same | 50,000 exact counts |
+| Flink 2.0's sink, with each naming strategy | Six restores, two nodes killed and two paused | 100,000 records, once each |
+| librdkafka's tests 0103 and 0129 | None | 7 of 9. One expects a marker, and one the offsets of uncommitted records |
+| kafkajs's tests of transactions | None | 14 of 16. One counts a marker, and one reads aborted records |
+
+## Speed
+
+`weft bench transactions --kafka` copies ten messages and commits for a group in each transaction, with Java's client 4.4. Both systems had three nodes and the client on the same four cores of a busy machine, with one disk, and ran in turn.
+Kafka 4.4 had `log.flush.interval.messages=1`, no linger in its group coordinator, and a pause of 1 ms before it tries to add a partition again. The figures show proportions, and no more.
+
+| Workers | Kafka: commits a second | Median, ms | Weft: commits a second | Median, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 19, 17, 17 | 50, 52, 54 | 48, 51, 54 | 19, 19, 17 |
+| 16 | 42, 52, 63 | 338, 292, 240 | 299, 342, 400 | 51, 44, 39 |
+| 16, with `retry.backoff.ms` at its default | 63, 85, 78 | 234, 184, 195 | 519, 497, 455 | 29, 31, 34 |
+
+**A wrong first reading:** one worker took 135 to 187 ms on Kafka, which looked like the cost of its syncs. Unsynced it still took 120 ms. Most of that went with the client's pause of 100 ms before a retry, so the benchmark sets it to 1 ms.
+With 16 workers both systems were short of processor time, and Kafka's rate was still rising. The row of one worker is the safer comparison.
+
+The steps of one transaction were then timed apart, as multiples of a plain send in the same run.
+
+| Step | At first | Change | After |
+| --- | --- | --- | --- |
+| `sendOffsetsToTransaction` | 1.22 to 1.37 | No second question to the shard in one transaction, and the topics are refreshed beside the first | 1.00 to 1.15 |
+| `commitTransaction` | 0.80 to 0.90 | Java's client is answered at the decision, as Kafka answers it, since its consumers ask for stable offsets | 0.46 to 0.52 |
+
+What is left is four syncs in a row: two for the batch, one for the offsets and one for the decision. The client sends each request only after the answer to the last. A group's offsets are also written one request at a time, under its fence, so many members share each write.

@@ -111,6 +111,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
 | [transaction-abort-passes-messages](transaction-abort-passes-messages.md) | An abort after a seek passed the aborted messages |
 | [transaction-takes-foreign-reader](transaction-takes-foreign-reader.md) | A transaction with a reader of another client committed without its group |
+| [bad-transactional-id-hangs-librdkafka](bad-transactional-id-hangs-librdkafka.md) | librdkafka waited out its timeout on a bad transactional id |
 | [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [scale-lost-zone-loses-acknowledged](scale-lost-zone-loses-acknowledged.md) | After congestion, one zone held every copy, and status said that all was well |

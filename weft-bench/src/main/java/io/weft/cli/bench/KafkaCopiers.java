@@ -108,7 +108,9 @@ final class KafkaCopiers {
 
     private Map<String, Object> settings(Map<String, Object> own) {
         Map<String, Object> settings = new HashMap<>(own);
-        settings.putAll(Map.of("bootstrap.servers", servers, "enable.metrics.push", false));
+        // Kafka refuses a transaction until the markers of the last are written, and the default pause would be most of
+        // its time.
+        settings.putAll(Map.of("bootstrap.servers", servers, "enable.metrics.push", false, "retry.backoff.ms", 1));
         return settings;
     }
 }

@@ -6,6 +6,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Operations;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -107,8 +109,7 @@ public final class Discovery {
 
     public FindCoordinatorResponseData coordinator(Caller caller, FindCoordinatorRequestData request) {
         if (request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
-            // Only this response can tell the cause.
-            Verdicts.claim(caller.principal(), request.key(), ProducerMessages.NO_PRODUCER, -1);
+            checkTransactionalId(caller, request.key());
         } else if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
             throw Errors.UNSUPPORTED_VERSION.exception("Weft does not offer share groups");
         } else if (!caller.principal().may(Right.GROUP, request.key())) {
@@ -122,6 +123,17 @@ public final class Discovery {
                 .setNodeId(node.id())
                 .setHost(node.host())
                 .setPort(node.port());
+    }
+
+    /** Only this response can tell the cause. librdkafka retries all other errors until its timeout, and Java's client hides the message of that one. */
+    private static void checkTransactionalId(Caller caller, String id) {
+        try {
+            Verdicts.claim(caller.principal(), id, ProducerMessages.NO_PRODUCER, -1);
+        } catch (ApiException e) {
+            throw caller.software() == Software.PERHAPS_LIBRDKAFKA
+                    ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(e.getMessage())
+                    : e;
+        }
     }
 
     /** Each is made as it is written, since a listing can have 200,000 and wait for its turn. */

@@ -10,7 +10,6 @@ import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.transaction.ProducerMessages.CheckProducer;
@@ -24,7 +23,6 @@ import io.weft.protocol.transaction.ProducerMessages.ProducerState;
 import io.weft.protocol.transaction.ProducerMessages.Verdict;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -74,6 +72,7 @@ public final class TransactionSession {
     private final Holder holder;
     private final Map<Claim, Told> told = new LinkedHashMap<>(0);
     private long connection;
+    private String loggedCause = "";
 
     /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. The topics are fresh by then. It may complete on any thread. */
     public interface Holder {
@@ -248,12 +247,13 @@ public final class TransactionSession {
                 });
     }
 
-    /** None of these responses has a message, so the log gets the causes that only an operator can remove. */
+    /** None of these responses has a message, so the log gets the cause, once for a connection's repeats. */
     private CompletableFuture<ProducerState> ask(ProducerRequest<ProducerState> request) {
         return Gateway.ask(weft, request).exceptionally(thrown -> {
             String message = String.valueOf(Futures.cause(thrown).getMessage());
             boolean tooNew = message.contains(Request.TOO_NEW.message());
-            if (tooNew || Pairing.isRefusal(message) || Futures.is(thrown, Failure.Code.FULL)) {
+            if (!message.equals(loggedCause)) {
+                loggedCause = message;
                 LOG.warn("A transactional producer was refused: {}", message);
             }
             throw (tooNew ? Errors.UNSUPPORTED_VERSION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception(message);

@@ -239,7 +239,7 @@ class KafkaOutageTest extends OnThreeListeners {
 
     @ParameterizedTest
     @ValueSource(strings = {"librdkafka", "built-on-it"})
-    void librdkafkaIsRefusedAReservedTransactionalIdWithAnErrorThatItDoesNotRetry(String software) throws Exception {
+    void librdkafkaIsRefusedABadTransactionalIdWithAnErrorThatItDoesNotRetry(String software) throws Exception {
         try (Line line = line(1)) {
             line.call(
                     new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"),
@@ -247,12 +247,12 @@ class KafkaOutageTest extends OnThreeListeners {
                     ApiVersionsResponseData.class);
 
             FindCoordinatorResponseData answer = line.call(
-                    new FindCoordinatorRequestData().setKey("__weft_t").setKeyType((byte) 1),
+                    new FindCoordinatorRequestData().setKey("x".repeat(256)).setKeyType((byte) 1),
                     2,
                     FindCoordinatorResponseData.class);
 
             assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
-            assertThat(answer.errorMessage()).contains("may not start with __weft_");
+            assertThat(answer.errorMessage()).contains("1 to 255 characters");
         }
     }
 
