@@ -136,10 +136,14 @@ public final class MessagePrinter implements AutoCloseable {
     }
 
     static boolean isUtf8(byte[] bytes, int length) {
-        int all = 0;
-        for (int i = 0; i < length; i++) {
-            all |= bytes[i];
+        ByteBuffer words = ByteBuffer.wrap(bytes, 0, length);
+        long all = 0;
+        while (words.remaining() >= Long.BYTES) {
+            all |= words.getLong();
         }
-        return all >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, 0, length), UTF_8);
+        while (words.hasRemaining()) {
+            all |= words.get();
+        }
+        return (all & 0x8080808080808080L) == 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, 0, length), UTF_8);
     }
 }
