@@ -125,10 +125,10 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What do nodes allocate?](allocation.md) | Little, since slices and epochs are encoded once and passed on as bytes |
 | [How do bytes cross sockets with few copies?](transport.md) | On Netty, with a loop and a frame decoder of our own |
 | [Why did the same build peak at 500,000 one day and a million the next?](size-of-the-files.md) | The test disk halves once the files pass about 5 GB. Every system now gets the same size |
-| [What does one loop for a lane gain?](one-loop-for-a-lane.md) | A quarter of the cores and an eighth of the median. Rounds in step and less background work gained nothing |
-| [What is left to save on a crowd's single messages?](crowds-of-small-batches.md) | Wake-ups, by spacing out the turns of a loop with many connections. The work for each batch is an eighth of the servers' time |
 | [What does one loop for a lane gain?](one-loop-for-a-lane.md) | A fifth of the cores and 7% of the median, which is short of the targets. Rounds in step and less background work gained nothing |
 | [What is left to save on a crowd's single messages?](crowds-of-small-batches.md) | Little in each batch. Spaced turns saved an eighth of the cores and gained no rate, so they were taken back. Both targets are missed |
+| [Why did a crowd collapse one lane, and how many lanes should a broker have?](lanes-for-a-crowd.md) | A batch waited for five long turns. A lane now serves its peers within a turn, and more lanes open for a crowd |
+| [Where does the time of one publish go?](where-a-publish-waits.md) | Over half is two syncs on a busy disk, and a quarter waits for rounds. Slow writes and the collector make the tail |
 | [What would a redesign of the write path gain?](write-path-bounds.md) | A fifth of the cores, from one loop for a lane. No quick change raised the rate that holds 20 ms |
 
 ## Reading

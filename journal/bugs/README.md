@@ -55,6 +55,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [crowd-collapses-a-lane](crowd-collapses-a-lane.md) | Thousands of publishers with connections of their own carried half of what 0.5 did |
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |
 | [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
