@@ -159,7 +159,7 @@ public final class ProductSimulation {
     /** The standby has three nodes, which is too few for a change of f. */
     private void changeSites() {
         if (stage.random.nextBoolean()) {
-            audience.leaveDuring(standbys::switchAndReturn);
+            audience.leaveDuring(() -> standbys.switchAndReturn(operator));
         } else if (!stage.changesFaults) {
             backups.forget();
             audience.leaveDuring(() -> book.renumberDuring(standbys::promote));

@@ -1,5 +1,7 @@
 package io.weft.testing.product;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Map;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,15 +84,28 @@ final class Standbys {
         return standby;
     }
 
-    /** Has the two swap their roles, and swap back. */
-    void switchAndReturn() {
+    /** Has the two swap their roles, and swap back. Only the cluster has limits on its log, which must be lifted for its return. */
+    void switchAndReturn(Operator operator) {
         for (SimCluster next : List.of(catchUp(), stage.cluster)) {
             stage.note("the operator: switch to %s", next.addresses());
             Weft weft = next.client("switcher");
+            if (next == stage.cluster && hasLimits()) {
+                assertThatThrownBy(() -> next.await(weft.admin().standby().switchOver(ofSeconds(50), waiting -> {})))
+                        .hasMessageContaining("keeps less than the primary's");
+                operator.set(Mandate.LOG, Map.of(Policy.TIME, "unlimited", Policy.BYTES, "unlimited"));
+            }
             next.await(weft.admin().standby().switchOver(ofSeconds(50), waiting -> {}));
             weft.closeAsync();
             stage.world.run(stage.upTo(ofSeconds(10)));
         }
+    }
+
+    /** It runs until the cluster has had a cut, and so knows what its new primary keeps. */
+    private boolean hasLimits() {
+        long sinceNs = stage.world.nowNs();
+        stage.cluster.awaitStatus("it follows", report -> report.pairing() != null && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
+        return stage.cluster.await(stage.admin().settings()).stream()
+                .anyMatch(setting -> List.of(Policy.TIME, Policy.BYTES).contains(setting.key()) && !setting.value().equals("unlimited"));
     }
 
     /** Destroys the cluster once its standby has all of it, promotes that, and gives it a standby in turn. */
