@@ -63,7 +63,7 @@ final class Account {
         this.path = path;
         this.wants = wants;
         this.alarms = wants;
-        this.createdNs = stage.world.nowNs();
+        this.createdNs = stage.servedAsOfNs();
         this.states = new KeyStates(stage, createdNs);
     }
 

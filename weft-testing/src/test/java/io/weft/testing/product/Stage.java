@@ -49,6 +49,9 @@ final class Stage implements SimClients {
 
     Mandate mandate = new Mandate();
 
+    /** When the standby was last known to have all that the cluster had. */
+    long caughtUpNs;
+
     private SimCluster readSite;
     private final Map<String, Weft> clients = new HashMap<>();
     private final Map<Integer, SimFetching> listeners = new HashMap<>();
@@ -109,6 +112,11 @@ final class Stage implements SimClients {
         readSite = site;
         crashClient(0);
         listeners.clear();
+    }
+
+    /** A reader that begins now sees every removal before this time. */
+    long servedAsOfNs() {
+        return readSite == cluster ? world.nowNs() : caughtUpNs;
     }
 
     /** Call it while no client runs. */

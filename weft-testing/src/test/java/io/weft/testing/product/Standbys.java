@@ -1,9 +1,8 @@
 package io.weft.testing.product;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Map;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
 import io.weft.core.timeline.Lineage;
@@ -13,6 +12,7 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps a standby beside the cluster, with faults of its own. {@link RootWatch} compares the two after every cut. A new history must stop
@@ -81,6 +81,7 @@ final class Standbys {
                         && report.pairing().role() == Role.STANDBY
                         && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
         assertThat(watch.cuts.compared()).isPositive();
+        stage.caughtUpNs = sinceNs;
         return standby;
     }
 
@@ -103,9 +104,13 @@ final class Standbys {
     /** It runs until the cluster has had a cut, and so knows what its new primary keeps. */
     private boolean hasLimits() {
         long sinceNs = stage.world.nowNs();
-        stage.cluster.awaitStatus("it follows", report -> report.pairing() != null && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
+        stage.cluster.awaitStatus(
+                "it follows",
+                report -> report.pairing() != null
+                        && report.pairing().behindMs() < (stage.world.nowNs() - sinceNs) / 1_000_000);
         return stage.cluster.await(stage.admin().settings()).stream()
-                .anyMatch(setting -> List.of(Policy.TIME, Policy.BYTES).contains(setting.key()) && !setting.value().equals("unlimited"));
+                .anyMatch(setting -> List.of(Policy.TIME, Policy.BYTES).contains(setting.key())
+                        && !setting.value().equals("unlimited"));
     }
 
     /** Destroys the cluster once its standby has all of it, promotes that, and gives it a standby in turn. */
