@@ -108,3 +108,19 @@ Now a crowd stays where it fits, unless the load is light, and leaves only at 1.
 | Heads gather in a new step of 15 s | 1.48 | 1.27 | 1.46 | 1.55 |
 
 The last run was on starved brokers, and its short step fell seconds behind. So the bytes are shown, and a gain in the tail is not.
+
+## Sixth question
+
+Written before the run. At a load that the weakest zone can bear, what do a lost zone and a rolling upgrade stall? One busy machine gave 0.6 to 1.3 s for such failovers, and cannot tell its own share of that. The same nine brokers' layout as before.
+
+One run each at 163d31099, with 250,000/s. That is 29% of all links, and about half of the weakest zone's. No run had a violation, or a lost or unknown message.
+
+| Event | Slowest ack, ms | Slowest delivery | Target |
+| --- | --- | --- | --- |
+| A zone without the leader is paused for good | 177 | 971 | 600: missed by readers |
+| The leader's zone | 1,130 | 1,114 | Missed |
+| An upgrade from 0.5: the nine brokers | 297 | 399 | 250: missed |
+| Four voters, and then the leader | 153, and 465 | 158, and 505 | Missed at the leader |
+
+Before the faults, 2.08 bytes crossed zones for each one published, where 0.5 had 2.58. Nothing crossed to readers.
+Readers' second in the first row fits [what the simulator showed](failover-phases.md): a reader tries two index servers of the lost zone in a row. Neither long stall was traced here.
