@@ -129,14 +129,12 @@ public final class Metrics {
             constant(registry, "weft.cluster.faults", Tags.empty(), report.faults());
             constant(registry, "weft.cluster.faults.wanted", Tags.empty(), report.wantedFaults());
             Pairing pairing = report.pairing();
-            if (pairing != null) {
-                double behindS = pairing.behindMs() < 0 ? Double.POSITIVE_INFINITY : pairing.behindMs() / 1000.0;
-                constant(
-                        registry,
-                        "weft.standby.behind.seconds",
-                        Tags.of("role", pairing.role().label()),
-                        behindS);
-            }
+            long behindMs = pairing == null ? 0 : pairing.behindMs();
+            constant(
+                    registry,
+                    "weft.standby.behind.seconds",
+                    Tags.of("role", pairing == null ? "none" : pairing.role().label()),
+                    behindMs < 0 ? Double.POSITIVE_INFINITY : behindMs / 1000.0);
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

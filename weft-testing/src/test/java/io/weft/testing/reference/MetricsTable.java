@@ -38,7 +38,6 @@ final class MetricsTable {
             "weft.group.trouble", new Family("weft_group_trouble", "gauge", "`group`, `reason`"),
             "weft.cluster.warning", new Family("weft_cluster_warning", "gauge", "`kind`, `node`"),
             "weft.tls.certificate.end.seconds", new Family("weft_tls_certificate_end_seconds", "gauge", ""),
-            "weft.standby.behind.seconds", new Family("weft_standby_behind_seconds", "gauge", "`role`"),
             "weft.standby.received.bytes", new Family("weft_standby_received_bytes_total", "counter", ""),
             "weft.store.replica.changes", new Family("weft_store_replica_changes_total", "counter", "`to`"));
 
