@@ -269,6 +269,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [http-fresh-repeat-gets-504-after-any-trim](http-fresh-repeat-gets-504-after-any-trim.md) | Once other keys had been trimmed, the repeat of a conditional POST got 504 although its message was there |
 | [http-key-reads-wait-for-hung-store](http-key-reads-wait-for-hung-store.md) | While the object store hangs, conditions and reads of one key stall, although the brokers have the whole log |
 | [http-many-archive-reads-crash-node](http-many-archive-reads-crash-node.md) | Many HTTP readers of an archived topic ran the node out of memory |
+| [http-open-overtakes-close](http-open-overtakes-close.md) | An open over HTTP that its client had given up fenced a later one, which had overtaken the close |
 | [http-plain-publish-dead-after-outage](http-plain-publish-dead-after-outage.md) | After an outage of a minute, a node's plain HTTP publishing fails until the node is restarted |
 | [http-recreated-topic-keeps-old-keys](http-recreated-topic-keeps-old-keys.md) | A conditional topic that was deleted as empty keeps its old keys when it is created again |
 | [http-repeat-after-topic-deleted-gets-507](http-repeat-after-topic-deleted-gets-507.md) | The repeat of a stored POST got 507 if its topic had been deleted |

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.BoundLoop;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.PublishLoop;
 import io.weft.client.publish.RelaySender;
@@ -11,6 +12,7 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.publish.Stamps;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
@@ -37,7 +39,8 @@ public final class Gateway {
 
     /**
      * Opens a name, and keeps nothing. Opens with one nonce get one identity. Each attempt replaces only an identity that was seen while the
-     * open was still awaited, so one that its caller has given up fences no later one.
+     * open was still awaited, so one that its caller has given up fences no later one. The end of the caller's connection may be on its way
+     * while a later open is done elsewhere, so it gets a moment to arrive before anybody is fenced.
      */
     public static CompletableFuture<Opened> openName(
             Weft weft, String name, long nonce, boolean acceptsRepeats, BooleanSupplier isAwaited) {
@@ -50,14 +53,24 @@ public final class Gateway {
         return weft.ask(acceptsRepeats ? new OpenWithRepeats(attempt) : attempt).thenCompose(result -> {
             if (!(result instanceof OpenPublisher.Conflict conflict)) {
                 return CompletableFuture.completedFuture((Opened) result);
-            } else if (!isAwaited.getAsBoolean()) {
-                throw new WeftException(
-                        Failure.Code.UNAVAILABLE,
-                        "the open was given up, since its sender may have gone: keep the connection open both ways");
             }
-            OpenPublisher next = new OpenPublisher(attempt.name(), attempt.nonce(), conflict.current(), true);
-            return open(weft, next, acceptsRepeats, isAwaited);
+            return (conflict.current() > 0 ? pause(weft) : CompletableFuture.completedFuture(true))
+                    .thenCompose(done -> {
+                        if (!isAwaited.getAsBoolean()) {
+                            throw new WeftException(
+                                    Failure.Code.UNAVAILABLE,
+                                    "the open was given up, since its sender may have gone: keep the connection open both ways");
+                        }
+                        OpenPublisher next =
+                                new OpenPublisher(attempt.name(), attempt.nonce(), conflict.current(), true);
+                        return open(weft, next, acceptsRepeats, isAwaited);
+                    });
         });
+    }
+
+    private static CompletableFuture<Boolean> pause(Weft weft) {
+        BoundLoop loop = weft.contexts().get(0).loop();
+        return Weft.start(loop, (onEnd, onFailure) -> loop.schedule(Times.URGENT_RETRY_NS, () -> onEnd.accept(true)));
     }
 
     /** Fails as {@code FENCED} unless the identity is a name's current one, and as {@code DENIED} unless it is this client's user's. */

@@ -1,5 +1,6 @@
 package io.weft.node.http;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +113,21 @@ class NamedPublishersTest extends HttpScene {
         cluster.machine(3).resume();
         cluster.world().run(ofSeconds(15));
         expect(200, send(1, session, 0, 1));
+    }
+
+    /** A close takes 5 ms to arrive here. An open takes from 2 to 7. */
+    @Test
+    void norDoesOneWhoseCloseIsOvertakenByTheLaterOpen() {
+        for (int round = 0; round < 20; round++) {
+            cluster.machine(3).pause();
+            SimCall abandoned = http.post(3, "/v1/publishers/p" + round, "");
+            cluster.world().run(ofMillis(10));
+            abandoned.close();
+            String session = open("p" + round, 0);
+            cluster.machine(3).resume();
+            cluster.world().run(ofSeconds(1));
+            expect(200, send(1, session, 0, 1));
+        }
     }
 
     @Test
