@@ -146,7 +146,7 @@ final class ArchiveWalk<P extends Partition> {
                     return end;
                 })
                 .whenComplete((end, thrown) -> {
-                    block.bytes.release();
+                    block.release();
                     context.unsent().giveBack(bytes);
                 })
                 .thenCompose(end -> {

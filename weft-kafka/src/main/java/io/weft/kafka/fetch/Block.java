@@ -5,7 +5,6 @@ import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageView;
 import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.common.ProducedBatches;
-import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Header;
 import java.nio.ByteBuffer;
@@ -21,22 +20,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The selected messages of a range of positions, with keys, values and headers laid out as in Kafka's records, so that
- * serving one is a copy. A batch that was produced compressed is also kept in its producer's codec. One scan fills it. Once it is in the cache it never changes, and whoever reads it holds a
- * reference to its bytes.
+ * serving one is a copy. A large batch of one partition lies in a {@link SharedBatch}, and is served with none. A batch that was produced
+ * compressed is also kept in its producer's codec. One scan fills it. Once it is in the cache it never changes, and whoever reads it holds
+ * a reference to it.
  */
 final class Block {
     private static final int OBJECT_BYTES = 512;
-    private static final int MOST_VARINT_BYTES = 5;
+    /** It begins no shared batch once it has this much of them. */
+    private static final int MOST_SHARED_BYTES = 1 << 20;
 
     final long from;
-    final ByteBuf bytes;
 
     final Interests.Selection selection;
+    /** The rows that are in no shared batch. Its references are the block's. */
+    private final ByteBuf bytes;
+
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final List<String> topics = new ArrayList<>();
     /** By their first rows. */
     private final Map<Integer, CompressedRecords> compressed = new HashMap<>();
 
+    /** By their first rows. */
+    private final Map<Integer, SharedBatch> shared = new HashMap<>();
+
+    private @Nullable SharedBatch lastShared;
+    private int sharedBytes;
     private long compressedBytes;
     private @Nullable Begun begun;
     private int lastTopic;
@@ -46,6 +54,8 @@ final class Block {
     private int[] topicOf;
     private int[] partitionings;
     private int[] headerIndexes;
+    private ByteBuf[] buffers;
+    private int[] starts;
     private int[] ends;
     private long[] timestamps;
 
@@ -61,11 +71,13 @@ final class Block {
         topicOf = new int[expectedMessages];
         partitionings = new int[expectedMessages];
         headerIndexes = new int[expectedMessages];
+        buffers = new ByteBuf[expectedMessages];
+        starts = new int[expectedMessages];
         ends = new int[expectedMessages];
         timestamps = new long[expectedMessages];
     }
 
-    /** As {@link #add(MessageView)}, but a batch that was produced compressed is taken whole or not at all. */
+    /** As {@link #add(MessageView)}, but a batch that is shared or was produced compressed is taken whole or not at all. */
     boolean add(MessageView message, ProducedBatches produced) {
         BatchReader batch = KafkaPartitions.batchBegunBy(message);
         if (batch != null && isKeptCompressed(batch)) {
@@ -77,6 +89,13 @@ final class Block {
             bytes.capacity(Math.max(bytes.capacity(), mostBytes));
             CompressionType codec = CompressionType.forId(batch.kafkaCodec());
             begun = new Begun(message.position(), batch.publisher(), count, batch.messages(), codec);
+        } else if (batch != null && batch.bodyBytes() >= SharedBatch.LEAST_BYTES && isOfOnePartition(batch)) {
+            if (hasEnoughShared() || !reach(message.position())) {
+                return false;
+            }
+            lastShared = new SharedBatch(message.position(), batch, bytes.alloc());
+            shared.put(count, lastShared);
+            sharedBytes += batch.bodyBytes();
         }
         boolean added = add(message);
         if (begun != null && to >= begun.position + begun.count) {
@@ -88,9 +107,11 @@ final class Block {
 
     /** Any publisher can claim a codec for any batch. */
     private boolean isKeptCompressed(BatchReader batch) {
-        return batch.kafkaCodec() > 0
-                && batch.kafkaCodec() <= CompressionType.ZSTD.id
-                && batch.topicCount() == 1
+        return batch.kafkaCodec() > 0 && batch.kafkaCodec() <= CompressionType.ZSTD.id && isOfOnePartition(batch);
+    }
+
+    private boolean isOfOnePartition(BatchReader batch) {
+        return batch.topicCount() == 1
                 && selection.names(batch.topic(0), batch.partitioning(0))
                 && IntStream.range(1, batch.messages()).allMatch(i -> batch.partitioning(i) == batch.partitioning(0));
     }
@@ -110,6 +131,18 @@ final class Block {
     @Nullable
     CompressedRecords compressedAt(int row) {
         return compressedBytes == 0 ? null : compressed.get(row);
+    }
+
+    /** The shared batch that begins at a row, if it has all of one. Its rows have one partition and consecutive positions. */
+    @Nullable
+    SharedBatch sharedAt(int row) {
+        boolean begins = buffers[row] != bytes && (row == 0 || buffers[row] != buffers[row - 1]);
+        SharedBatch batch = begins ? shared.get(row) : null;
+        return batch != null && batch.isWhole() ? batch : null;
+    }
+
+    boolean hasEnoughShared() {
+        return sharedBytes >= MOST_SHARED_BYTES;
     }
 
     /** Takes in a message, unless it is selected and does not fit. No selected one lies between it and the last. */
@@ -135,34 +168,43 @@ final class Block {
         if (count == ends.length) {
             grow();
         }
-        if (message.isReadable() && !write(message)) {
+        SharedBatch batch = lastShared != null && lastShared.continuesAt(to) ? lastShared : null;
+        buffers[count] = batch == null ? bytes : batch.bytes;
+        starts[count] = buffers[count].writerIndex();
+        if (message.isReadable() && !write(message, batch)) {
             return false;
         }
         places[count] = (int) (to - from);
         topicOf[count] = number(message.topic());
         partitionings[count] = KafkaPartitions.partitioning(message);
         timestamps[count] = message.isReadable() ? message.timestamp() : RecordBatch.NO_TIMESTAMP;
-        ends[count++] = bytes.writerIndex();
+        ends[count] = buffers[count].writerIndex();
+        count++;
         return true;
     }
 
-    private boolean write(MessageView message) {
+    private boolean write(MessageView message, @Nullable SharedBatch batch) {
         ByteBuffer key = message.key();
+        ByteBuffer value = message.value();
         List<Header> headers = message.headers();
-        long mostBytes = (key == null ? 0 : key.remaining())
-                + message.valueLength()
-                + BatchBuilder.headerBytes(headers)
-                + 3 * MOST_VARINT_BYTES;
-        if (count > 0 && begun == null && mostBytes > bytes.writableBytes()) {
+        int length = ZigzagVarints.sizeOf(key) + ZigzagVarints.sizeOf(value) + ZigzagVarints.sizeOf(headers);
+        if (batch != null) {
+            batch.beginRecord(message.timestamp(), length);
+        } else if (count > 0 && begun == null && length > bytes.writableBytes()) {
             return false;
         }
-        ZigzagVarints.writeSized(bytes, key);
-        ZigzagVarints.writeSized(bytes, message.value());
-        headerIndexes[count] = bytes.writerIndex();
-        ZigzagVarints.write(bytes, headers.size());
+        ByteBuf out = buffers[count];
+        starts[count] = out.writerIndex();
+        ZigzagVarints.writeSized(out, key);
+        ZigzagVarints.writeSized(out, value);
+        headerIndexes[count] = out.writerIndex();
+        ZigzagVarints.write(out, headers.size());
         for (int i = 0; i < headers.size(); i++) {
             Header header = headers.get(i);
-            ZigzagVarints.writeHeader(bytes, header.name(), header.value());
+            ZigzagVarints.writeHeader(out, header.name(), header.value());
+        }
+        if (batch != null) {
+            batch.endRecord();
         }
         return true;
     }
@@ -191,7 +233,39 @@ final class Block {
     }
 
     long memoryBytes() {
-        return OBJECT_BYTES + bytes.capacity() + compressedBytes + 28L * ends.length + 64L * topics.size();
+        return OBJECT_BYTES
+                + bytes.capacity()
+                + compressedBytes
+                + 36L * ends.length
+                + 64L * topics.size()
+                + sharedMemoryBytes();
+    }
+
+    private long sharedMemoryBytes() {
+        long sum = 0;
+        for (SharedBatch batch : shared.values()) {
+            sum += OBJECT_BYTES / 4 + batch.bytes.capacity();
+        }
+        return sum;
+    }
+
+    /** The size of the rows that are in no shared batch. */
+    int looseBytes() {
+        return bytes.writerIndex();
+    }
+
+    int recordBytes() {
+        return looseBytes() + sharedBytes;
+    }
+
+    void retain() {
+        bytes.retain();
+    }
+
+    void release() {
+        if (bytes.release()) {
+            shared.values().forEach(batch -> batch.bytes.release());
+        }
     }
 
     List<String> topics() {
@@ -220,8 +294,13 @@ final class Block {
         return end(row) > start(row);
     }
 
+    /** The buffer in which a row starts and ends. */
+    ByteBuf bytes(int row) {
+        return buffers[row];
+    }
+
     int start(int row) {
-        return row == 0 ? 0 : ends[row - 1];
+        return starts[row];
     }
 
     /** Where the number of headers is. */
@@ -248,6 +327,8 @@ final class Block {
         topicOf = Arrays.copyOf(topicOf, 2 * count);
         partitionings = Arrays.copyOf(partitionings, 2 * count);
         headerIndexes = Arrays.copyOf(headerIndexes, 2 * count);
+        buffers = Arrays.copyOf(buffers, 2 * count);
+        starts = Arrays.copyOf(starts, 2 * count);
         ends = Arrays.copyOf(ends, 2 * count);
         timestamps = Arrays.copyOf(timestamps, 2 * count);
     }

@@ -92,7 +92,7 @@ public final class BlockCache {
     synchronized @Nullable Block at(long position, long since) {
         Block block = find(position, since);
         if (block != null) {
-            block.bytes.retain();
+            block.retain();
         }
         return block;
     }
@@ -247,7 +247,7 @@ public final class BlockCache {
     private void add(Block block) {
         Block around = find(block.from, block.version());
         if (around != null && (around.to() >= block.to() || around.version() > block.version())) {
-            block.bytes.release();
+            block.release();
             return;
         }
         for (Block within : List.copyOf(blocks.subMap(block.from, block.to()).values())) {
@@ -268,6 +268,6 @@ public final class BlockCache {
         blocks.remove(block.from);
         byAge.remove(block);
         bytes -= block.memoryBytes();
-        block.bytes.release();
+        block.release();
     }
 }

@@ -383,7 +383,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                         principal,
                         end,
                         beyond.stream()
-                                .map(partition -> Query.ofEnd(partition.name))
+                                .map(partition -> new Query(partition.name, null, false, false))
                                 .toList())
                 .thenAccept(extents ->
                         IntStream.range(0, beyond.size()).forEach(i -> later.put(beyond.get(i), extents.get(i))));

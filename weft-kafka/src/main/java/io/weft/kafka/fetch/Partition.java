@@ -40,6 +40,11 @@ abstract class Partition {
     /** Takes a record, or returns false to stop before it. */
     abstract boolean take(Block block, int row, long offset);
 
+    /** Takes all records of the batch that begins at a row, or returns false to be offered them one by one. */
+    boolean takeAll(Block block, int row, long offset, SharedBatch batch) {
+        return false;
+    }
+
     /** Whether a later request is likely to read on from where it stops. */
     boolean resumes() {
         return true;
@@ -67,8 +72,12 @@ abstract class Partition {
         int end = until < block.to() ? block.row(until) : block.count();
         IntPredicate isOwn = ownRows(block);
         int row = isWholeLog() || block.topicNumber(topic) >= 0 ? block.row(cursor) : end;
-        while (row < end && (!isOwn.test(row) || count(block, row))) {
-            row++;
+        while (row < end) {
+            int passed = isOwn.test(row) ? count(block, row) : 1;
+            if (passed == 0) {
+                break;
+            }
+            row += passed;
         }
         stopped = row < end;
         cursor = stopped ? block.position(row) : Math.min(until, block.to());
@@ -102,10 +111,13 @@ abstract class Partition {
         stopped = true;
     }
 
-    private boolean count(Block block, int row) {
+    /** Returns how many rows it has taken. */
+    private int count(Block block, int row) {
         long offset = extent.numbering().offsetAt(block.position(row), counted);
-        boolean taken = take(block, row, offset);
-        counted = taken ? offset + 1 : counted;
+        SharedBatch batch = block.sharedAt(row);
+        int taken =
+                batch != null && takeAll(block, row, offset, batch) ? batch.count : take(block, row, offset) ? 1 : 0;
+        counted = taken > 0 ? offset + taken : counted;
         return taken;
     }
 

@@ -21,7 +21,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -115,6 +114,12 @@ final class PartitionResponse extends Partition {
             this.forLarge = forLarge;
         }
 
+        void count(int recordBytes, int grownBytes) {
+            takenBytes += recordBytes;
+            heldBytes += grownBytes;
+            budget.take(grownBytes);
+        }
+
         boolean isFull(int nextBytes) {
             int mostBytes = budget.isHalfSpent() ? Math.min(quickBytes, maxBytes) : maxBytes;
             return takenBytes > mostBytes - nextBytes || budget.freeBytes() <= nextBytes;
@@ -161,13 +166,44 @@ final class PartitionResponse extends Partition {
         }
         batchRecords++;
         maxTimestamp = Math.max(maxTimestamp, block.timestamp(row));
-        nextOffset = offset + 1;
-        takenEnd = block.position(row) + 1;
-        gapFrom = takenEnd;
+        onTaken(block.position(row), offset, 1);
         if (compressed != null && batchRecords == compressed.count()) {
             endBatch();
         }
         return true;
+    }
+
+    /** One that does not fit is left to be copied, as far as there is room. */
+    @Override
+    boolean takeAll(Block block, int row, long offset, SharedBatch batch) {
+        int before = bytes();
+        int length = batch.bytes.writerIndex();
+        if (room.isFull(length)
+                || length > maxBytes - before
+                || !goesWhole(block.position(row), offset, batch.count)
+                || (room.takenBytes == 0 && !room.admitsFirst(block.end(row) - block.start(row)))) {
+            return false;
+        }
+        endBatch();
+        if (out.capacity() == 0) {
+            out = room.allocator.directBuffer(SharedBatch.HEAD_BYTES);
+        }
+        ByteBuf rest = batch.afterHead(out, offset, room.leaderEpoch);
+        // The budget counts only the bytes that a response sends.
+        full.add(out.capacity(out.writerIndex()));
+        full.add(rest);
+        fullBytes = before + length;
+        room.count(length, Math.max(0, out.capacity() + rest.readableBytes() - countedCapacity));
+        out = Unpooled.EMPTY_BUFFER;
+        countedCapacity = 0;
+        onTaken(block.position(row), offset, batch.count);
+        return true;
+    }
+
+    private void onTaken(long position, long offset, int records) {
+        nextOffset = offset + records;
+        takenEnd = position + records;
+        gapFrom = takenEnd;
     }
 
     /** Writes a record, or the whole compressed batch that begins with it, if there is room. */
@@ -195,36 +231,37 @@ final class PartitionResponse extends Partition {
             ByteBuf body = withOwnHeaders(block, row);
             writeRecord(offset, block.timestamp(row), body, 0, body.writerIndex());
         } else {
-            writeRecord(offset, block.timestamp(row), block.bytes, start, length);
+            writeRecord(offset, block.timestamp(row), block.bytes(row), start, length);
         }
         count(before);
         return true;
     }
 
     private void count(int bytesBefore) {
-        int grownBytes = out.capacity() - countedCapacity;
-        countedCapacity += grownBytes;
-        room.takenBytes += bytes() - bytesBefore;
-        room.heldBytes += grownBytes;
-        room.budget.take(grownBytes);
+        room.count(bytes() - bytesBefore, out.capacity() - countedCapacity);
+        countedCapacity = out.capacity();
     }
 
-    /** A compressed batch can go as it is only if all of it will be taken, at consecutive offsets, and nothing is added to its records. */
     private @Nullable CompressedRecords wholeBatchAt(Block block, int row, long offset) {
         CompressedRecords batch = block.compressedAt(row);
         Topic own = extent.topic();
-        if (batch == null
-                || own == null
-                || room.withPositions
-                || own.settings().values().contains(UNCOMPRESSED)) {
+        if (batch == null || own == null || own.settings().values().contains(UNCOMPRESSED)) {
             return null;
         }
-        long last = block.position(row) + batch.count() - 1;
-        long lastOffset = offset + batch.count() - 1;
-        boolean goesWhole = last < until
-                && own.partitionsAt(last) == own.partitionsAt(block.position(row))
+        boolean isUnderstood = batch.codec() != CompressionType.ZSTD || room.takesZstd;
+        return isUnderstood && goesWhole(block.position(row), offset, batch.count()) ? batch : null;
+    }
+
+    /** A batch can go as it is only if all of it will be taken, at consecutive offsets, and nothing is added to its records. */
+    private boolean goesWhole(long position, long offset, int count) {
+        Topic own = extent.topic();
+        long last = position + count - 1;
+        long lastOffset = offset + count - 1;
+        return own != null
+                && !room.withPositions
+                && last < until
+                && own.partitionsAt(last) == own.partitionsAt(position)
                 && extent.numbering().offsetAt(last, lastOffset) == lastOffset;
-        return goesWhole && (batch.codec() != CompressionType.ZSTD || room.takesZstd) ? batch : null;
     }
 
     /** Compaction has dropped the last records. As in Kafka, a batch with none takes the consumer past their offsets. */
@@ -285,9 +322,10 @@ final class PartitionResponse extends Partition {
 
     private ByteBuf withOwnHeaders(Block block, int row) {
         int start = block.start(row);
-        ByteBuffer headers = block.bytes.nioBuffer(block.headerIndex(row), block.end(row) - block.headerIndex(row));
+        ByteBuffer headers =
+                block.bytes(row).nioBuffer(block.headerIndex(row), block.end(row) - block.headerIndex(row));
         ByteBuf body = Unpooled.buffer(block.end(row) - start + OWN_HEADERS_BYTES);
-        body.writeBytes(block.bytes, start, block.headerIndex(row) - start);
+        body.writeBytes(block.bytes(row), start, block.headerIndex(row) - start);
         ZigzagVarints.write(
                 body, ByteUtils.readVarint(headers) + (room.withPositions ? 1 : 0) + (isWholeLog() ? 1 : 0));
         body.writeBytes(headers);
@@ -323,25 +361,10 @@ final class PartitionResponse extends Partition {
     }
 
     private void writeBatchHeader() {
-        int bytes = out.writerIndex() - batchIndex;
-        DefaultRecordBatch.writeHeader(
-                out.nioBuffer(batchIndex, bytes).slice(),
-                baseOffset,
-                (int) (nextOffset - 1 - baseOffset),
-                bytes,
-                RecordBatch.MAGIC_VALUE_V2,
-                compressed == null ? CompressionType.NONE : compressed.codec(),
-                TimestampType.CREATE_TIME,
-                baseTimestamp,
-                maxTimestamp,
-                RecordBatch.NO_PRODUCER_ID,
-                RecordBatch.NO_PRODUCER_EPOCH,
-                RecordBatch.NO_SEQUENCE,
-                false,
-                false,
-                false,
-                room.leaderEpoch,
-                batchRecords);
+        CompressionType codec = compressed == null ? CompressionType.NONE : compressed.codec();
+        int lastDelta = (int) (nextOffset - 1 - baseOffset);
+        new BatchHeader(baseOffset, lastDelta, batchRecords, baseTimestamp, maxTimestamp, codec, room.leaderEpoch)
+                .write(out, batchIndex);
         compressed = null;
         batchRecords = 0;
     }

@@ -27,7 +27,7 @@ final class Recompression {
         for (int row = firstRow; row < firstRow + count; row++) {
             int length = block.end(row) - block.start(row);
             ZigzagVarints.writeRecordPrefix(plain, block.timestamp(row) - baseTimestamp, row - firstRow, length);
-            plain.writeBytes(block.bytes, block.start(row), length);
+            plain.writeBytes(block.bytes(row), block.start(row), length);
         }
         // At its default level, gzip would make a replay three times as slow.
         Compression compression = codec == CompressionType.GZIP

@@ -138,9 +138,9 @@ final class Scan {
                 return;
             }
             filling.reach(reader.position());
-            blockBytes = Math.max(blockBytes / 2, filling.bytes.writerIndex() * 5 / 4);
+            blockBytes = Math.max(blockBytes / 2, filling.looseBytes() * 5 / 4);
         } catch (BlockIsFull e) {
-            blockBytes *= 2;
+            blockBytes *= filling.hasEnoughShared() ? 1 : 2;
         }
         blockMessages = filling.count() * 5 / 4 + 1;
         blockBytes = Math.max(LEAST_BLOCK_BYTES, Math.min(MOST_BLOCK_BYTES, blockBytes));
@@ -149,7 +149,7 @@ final class Scan {
         rest();
         boolean isEmpty = filling.to() == filling.from;
         if (isEmpty) {
-            filling.bytes.release();
+            filling.release();
         }
         cache.onRead(this, isEmpty ? null : filling);
     }
@@ -168,7 +168,7 @@ final class Scan {
             LOG.warn("Cannot read the log for Kafka's consumers: {}", cause.toString());
         }
         if (block != null) {
-            block.bytes.release();
+            block.release();
             block = null;
         }
         closeReader();

@@ -101,9 +101,9 @@ final class Walk {
                 if (partition.isDone() && !partition.resumes()) {
                     cache.onLeft(block.to());
                 }
-                passedBytes += block.bytes.writerIndex();
+                passedBytes += block.recordBytes();
             } finally {
-                block.bytes.release();
+                block.release();
             }
         }
     }

@@ -3,7 +3,9 @@ package io.weft.kafka.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.batch.Header;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,26 @@ final class ZigzagVarints {
         if (bytes != null) {
             out.writeBytes(bytes);
         }
+    }
+
+    /** As {@link #writeSized} writes them. */
+    static int sizeOf(@Nullable ByteBuffer bytes) {
+        return withLength(bytes == null ? -1 : bytes.remaining());
+    }
+
+    /** With their number. */
+    static int sizeOf(List<Header> headers) {
+        int size = ByteUtils.sizeOfVarint(headers.size());
+        for (int i = 0; i < headers.size(); i++) {
+            byte[] value = headers.get(i).value();
+            size += withLength(headers.get(i).name().getBytes(UTF_8).length)
+                    + withLength(value == null ? -1 : value.length);
+        }
+        return size;
+    }
+
+    private static int withLength(int length) {
+        return ByteUtils.sizeOfVarint(length) + Math.max(0, length);
     }
 
     static void writeHeader(ByteBuf out, String name, byte @Nullable [] value) {

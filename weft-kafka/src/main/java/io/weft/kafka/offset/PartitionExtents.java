@@ -44,6 +44,7 @@ public final class PartitionExtents {
     private final TopicTable topics;
     private final Supplier<LeaderEpochs> epochs;
     private final WholeLog wholeLog;
+    private final SharedEnds ends = new SharedEnds((atLeast, queries) -> ofTopics(atLeast, inPieces(queries), 1));
 
     /** Whether the index has ever answered. From then on it always does. */
     private boolean isCounted;
@@ -69,6 +70,11 @@ public final class PartitionExtents {
 
         private boolean isOfWholeLog() {
             return partition.topic().equals(TopicTable.WHOLE_LOG);
+        }
+
+        /** Whether it waits for no search, so that others may wait with it. */
+        private boolean isOnlyOfEnd() {
+            return lookup == null && !needsStart && !isPatient;
         }
 
         private Stream<Lookup> lookups() {
@@ -100,7 +106,9 @@ public final class PartitionExtents {
     public CompletableFuture<List<PartitionExtent>> find(Principal principal, long atLeast, List<Query> queries) {
         Map<Boolean, List<Query>> kinds =
                 queries.stream().distinct().collect(Collectors.partitioningBy(Query::isOfWholeLog));
-        return ofTopics(atLeast, inPieces(kinds.getOrDefault(false, List.of())), 1)
+        List<Query> ofTopics = kinds.getOrDefault(false, List.of());
+        boolean isShared = !ofTopics.isEmpty() && ofTopics.stream().allMatch(Query::isOnlyOfEnd);
+        return (isShared ? ends.find(atLeast, ofTopics) : ofTopics(atLeast, inPieces(ofTopics), 1))
                 .thenCombine(
                         ofWholeLog(principal, kinds.getOrDefault(true, List.of())),
                         (own, whole) -> queries.stream()

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -202,6 +203,9 @@ public final class SimFetching {
 
     /** One client's connection. */
     public final class Connection {
+        /** Sees each partition's part of a response, while its buffers are valid. */
+        Consumer<PartitionData> onPartition = answer -> {};
+
         private final Caller caller;
         private final FetchHandler fetchHandler = new FetchHandler(context);
 
@@ -235,7 +239,7 @@ public final class SimFetching {
                     caller,
                     request,
                     response -> IntStream.range(0, partitions.size())
-                            .mapToObj(i -> decode(
+                            .mapToObj(i -> show(
                                     partitions.get(i),
                                     topics.get(i).partitions().get(0).fetchOffset(),
                                     ((FetchResponseData) response)
@@ -244,6 +248,11 @@ public final class SimFetching {
                                             .partitions()
                                             .get(0)))
                             .toList()));
+        }
+
+        private Fetched show(TopicPartition partition, long from, PartitionData answer) {
+            onPartition.accept(answer);
+            return decode(partition, from, answer);
         }
 
         void onSent(int bytes, Duration held) {
@@ -335,7 +344,7 @@ public final class SimFetching {
                 next);
     }
 
-    private static Records recordsOf(FetchResponseData.PartitionData answer) {
+    static Records recordsOf(FetchResponseData.PartitionData answer) {
         if (answer.records() instanceof ChunkedRecords chunks) {
             ByteBuffer all = ByteBuffer.allocate(chunks.sizeInBytes());
             chunks.full().forEach(chunk -> all.put(chunk.nioBuffer()));
