@@ -362,7 +362,7 @@ public final class Assembler implements ChunkSource {
             if (window.bytes() >= IDLE_BYTES) {
                 onAssembler(() -> {
                     setLoad(Math.min(loadBytes, leftBytes));
-                    if (leftBytes < window.bytes() / 2 && pending.contains(this)) {
+                    if (leftBytes < window.bytes() / 4 * 3 && pending.contains(this)) {
                         excuseEarlier();
                     }
                     cutting.request();

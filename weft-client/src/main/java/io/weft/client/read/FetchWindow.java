@@ -83,7 +83,7 @@ final class FetchWindow {
 
     /**
      * Ends in one of the last two callbacks, unless it is cancelled first. If all was pushed, that happens within this call.
-     * Until then {@code onProgress} gets about how many bytes are still to come, each time that they have halved.
+     * Until then {@code onProgress} gets about how many bytes are still to come, each time that a quarter of them has come.
      */
     void fetch(
             ReadContext context,
@@ -283,7 +283,7 @@ final class FetchWindow {
                     fetchAll(placed, end);
                 }
                 finishIfWhole();
-                if (!over && unplaced <= reportedUnplaced / 2) {
+                if (!over && unplaced <= reportedUnplaced * 3 / 4) {
                     reportedUnplaced = unplaced;
                     onProgress.accept((int) ((long) bytes * unplaced / order.length));
                 }
