@@ -150,8 +150,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Why did late readers lose ground?](late-readers.md) | Their budget yielded to any delay, charged what was scanned, and judged the bytes' age |
 | [What does it cost to split a batch among heads?](splitting-batches.md) | A third to a thirteenth of what it did, since rows are read and messages checked once |
 | [Why did one broker send nearly all that readers took?](spreading-readers.md) | A light load gathered on it. What readers take now counts in its weight |
-| [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads sort it once into blocks, and whatever is sent names what it covers. Designed and modelled, not built |
 | [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads gather it once into blocks, and readers with equal filters share their frames. Sorting the blocks lost |
+| [Where does the time of hundreds of groups go?](where-reading-time-goes.md) | Mostly to waking readers. An empty frame costs three quarters of a full one, and the targets for cost are missed |
 
 ## Kafka's clients
 

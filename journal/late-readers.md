@@ -75,4 +75,4 @@ Those misses were single bursts of 3 to 4 MB. A replay reads ahead to the log's 
 
 ## What is not shown
 
-The budget that was chosen has had [one run](stripes.md#the-result) on a quiet machine. Late groups gained 4.6 s a second, but the others' p99s rose 1.63 and 1.53 times, where 1.5 is the target. The runs above are of its forerunners, of which only one gained 3 s a second within 1.5 times the p99 of acknowledgements. Its delivery p99 rose 1.75 times.
+The budget that was chosen has had [one run](stripes.md#the-result) on a quiet machine. Late groups gained 4.6 s a second, but the others' p99s rose 1.63 and 1.53 times, where 1.5 is the target. So [its margin is now 1.25](where-reading-time-goes.md#what-each-change-gains). The runs above are of its forerunners, of which only one gained 3 s a second within 1.5 times the p99 of acknowledgements. Its delivery p99 rose 1.75 times.

@@ -48,7 +48,7 @@ That is also why advice stays. The first design had heads send a lone reader awa
 | Which stripe does a late reader get? | Its own filter's, until it meets others | The head's whole stripe. A replay of one small topic would then fetch the whole log, if a full reader shared its head |
 | Where is a selection kept? | Nowhere. It lasts for one answer to one loop's cohort | Keeping it with the block needs locks and a second account of memory, and helps only readers that are out of step |
 | Which loop sends to a client? | One at random | By filter, as in 0.5. All members of one topic's groups then met on one loop |
-| When is a block sealed? | At once, and then it rests for 0.3 ms for each frame that it has caused, up to 6 ms | Counting subscribers, since a thousand idle ones would delay the one that is busy |
+| When is a block sealed? | At once, and then it rests for 0.3 ms for each frame that it has caused, up to 10 ms | Counting subscribers, since a thousand idle ones would delay the one that is busy |
 | Are blocks kept on a relay's disk? | Not built. Older ones are gathered again from the brokers | |
 
 **Wrong guesses.** A gathering that was far behind first learned so only at its next heartbeat, and had 100 ms of unpaced fetches. `OverloadedReadersTest` caught that.
@@ -80,9 +80,9 @@ Each byte of `many-topics` crosses two links, so its heads share next to nothing
 
 **Frames are what is left.** In a profile of that run, a third of the sending loops' time was the kernel waking readers, and no step of selecting took a tenth. A frame cost a server about 60 µs, whether it had 19 or 48 KB.
 The prototype was measured on another machine, where 0.5 cost half as much, so its 0.35 is not comparable. It has not been run beside this design.
-The next things to try are a longer rest between blocks, and one loop for each filter, which would select once where four loops do now.
+[A later page](where-reading-time-goes.md) has the limit, a longer rest and newer figures.
 
 ## What it costs
 
-A head is one more crossing of a link, and its rest adds up to 6 ms. A slow broker holds up all of a stripe's topics. One hot slot cannot be split.
+A head is one more crossing of a link, and its rest adds up to 10 ms. A slow broker holds up all of a stripe's topics. One hot slot cannot be split.
 Readers with `keyShare` have every nth slot, so a head that serves them takes in all slots.
