@@ -13,6 +13,7 @@ import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -110,7 +111,7 @@ public final class SimProducer {
             }
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : answer.error();
             if (answer == null || error == Errors.NOT_COORDINATOR) {
-                connections.remove(role);
+                Optional.ofNullable(connections.remove(role)).ifPresent(SimTransactions.Connection::close);
             }
             if (error == Errors.NONE) {
                 result.complete(answer);
