@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.NodeSettings;
-import io.weft.core.host.Setting;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -17,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -95,15 +93,13 @@ public final class MirroredSegments {
                 .filter(row -> row.segment.length() > 0);
     }
 
-    /** The broker with the lowest limit is the one that trims. */
-    public Keeping keeping() {
-        LongSummaryStatistics limits = root.view().members().values().stream()
+    /** Each broker's {@code retention.bytes}, the lowest first. */
+    public List<Long> brokerLimits() {
+        return root.view().members().values().stream()
                 .filter(member -> member.staysAs(NodeSettings.Role.BROKER))
-                .mapToLong(member -> retention.limitOf(member.id()))
-                .summaryStatistics();
-        double bytes = (double) limits.getMin() * limits.getCount() / (root.faults() + 1);
-        return new Keeping(
-                retention.retentionMs(), limits.getMin() == Setting.UNLIMITED ? Setting.UNLIMITED : (long) bytes);
+                .map(member -> retention.limitOf(member.id()))
+                .sorted()
+                .toList();
     }
 
     /** The floors, the log's clock and the pins. */

@@ -38,6 +38,13 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
             new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));
 
+    /** These suit a cluster's own machines and network. */
+    private static final List<Setting<?>> ABOUT_NODES = List.of(
+            StoreSettings.REPAIR_DELAY,
+            StoreSettings.MIN_RACKS,
+            ClusterSettings.VOTER_REPLACE_AFTER,
+            ClusterSettings.FAILURE_TIMEOUT);
+
     private SharedSetting(Setting<? extends Number> setting, Predicate<Member> usedBy) {
         this(setting, usedBy, 1);
     }
@@ -48,6 +55,11 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
 
     public String key() {
         return setting.key();
+    }
+
+    /** Then a standby needs at least its primary's value to take over. */
+    public boolean isAboutTheLog() {
+        return !ABOUT_NODES.contains(setting);
     }
 
     /** Topics have partitions with or without a listener, so any file that states their number counts. */

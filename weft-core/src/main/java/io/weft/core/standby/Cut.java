@@ -1,6 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.catalog.Keeping;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.root.Mirror;
 import io.weft.core.view.Partner;

@@ -296,7 +296,7 @@ final class CutSource {
                         pair.partner().role() == Role.STANDBY,
                         pair.self(),
                         wantedEnd,
-                        pair.segments.keeping(),
+                        pair.keeping(),
                         pair.mirror.counters(),
                         Pair.COPIED_FACTS.stream()
                                 .flatMap(type -> Stream.ofNullable(view.facts().get(Wire.tag(type))))

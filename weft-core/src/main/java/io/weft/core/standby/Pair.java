@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.catalog.Keeping;
 import io.weft.core.catalog.MirroredSegments;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.Substitutes;
@@ -92,9 +91,9 @@ final class Pair {
     private final LongSortedSet ahead = new LongAVLTreeSet();
 
     private ByteBuf pieces = Unpooled.buffer();
-    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0, new Keeping(0, 0));
+    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING);
 
-    /** The last cut, when the standby's leader asked for it, the time of the primary's last entry in it, and the primary's retention. */
+    /** The last cut, when the standby's leader asked for it, the time of the primary's last entry in it, and what the primary keeps. */
     @Sized
     record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping) {}
 
@@ -181,16 +180,17 @@ final class Pair {
                 pairing);
     }
 
-    /** Says how a standby would delete what its primary keeps, once it had taken over, or is empty. */
+    Keeping keeping() {
+        return Keeping.of(root, segments);
+    }
+
+    /** Says how a standby would delete or forget what its primary keeps, once it had taken over, or is empty. */
     String retentionLoss() {
-        Keeping own = partner().role() == Role.STANDBY ? segments.keeping() : loaded.keeping;
-        String key = own.ms() < loaded.keeping.ms()
-                ? "retention.time"
-                : own.bytes() < loaded.keeping.bytes() ? "retention.bytes" : "";
-        return key.isEmpty()
+        List<String> keys = partner().role() == Role.STANDBY ? keeping().lessThan(loaded.keeping) : List.of();
+        return keys.isEmpty()
                 ? ""
-                : "the standby's " + key
-                        + " keeps less than the primary's, so it would delete messages once it had taken over."
+                : "the standby's " + String.join(" and its ", keys)
+                        + " keeps less than the primary's, so it could delete, forget or refuse more once it had taken over."
                         + " It refuses to until you raise that, with `weft admin settings` on the standby";
     }
 
@@ -242,7 +242,7 @@ final class Pair {
             if (command.handOver()) {
                 stopOrdering();
                 set(new Partner(Role.STANDBY, own.id(), own.switches() + 1, standby.addresses(), ceiling));
-                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs(), segments.keeping());
+                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs(), keeping());
             }
         }
         return new Done();

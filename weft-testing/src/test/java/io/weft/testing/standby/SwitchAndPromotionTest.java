@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The planned switch, the ceiling and the promotion. */
@@ -163,7 +164,7 @@ class SwitchAndPromotionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"retention.bytes=1MiB", "retention.time=1h"})
+    @ValueSource(strings = {"retention.bytes=1MiB", "retention.time=1h", "name.expiry=1h", "publisher.expiry=1m"})
     void aStandbyThatWouldKeepLessDoesNotTakeOver(String setting) {
         String key = setting.split("=")[0];
         Sites sites = new Sites(14);
@@ -176,6 +177,42 @@ class SwitchAndPromotionTest {
         assertThatThrownBy(() -> sites.west.await(admin.standby().promote())).hasMessageContaining(key + " keeps less");
         sites.west.await(admin.changeSettings(Map.of(key, "unlimited")));
         switchTo(sites, sites.west);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kafka.group.expiry, 30d", "shard.names, 200000"})
+    void aSettingThatIsRaisedOnThePrimaryMustBeRaisedOnTheStandby(String key, String value) {
+        Sites sites = new Sites(17).start();
+        change(sites, sites.east, Map.of(key, value, "repair.delay", "1h"));
+
+        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining(key + " keeps less");
+        change(sites, sites.west, Map.of(key, value));
+        switchTo(sites, sites.west);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"500MB", "unlimited"})
+    void unevenLimitsCountForTheMostOnThePrimaryAndTheLeastOnTheStandby(String largest) {
+        Sites sites = new Sites(18).start();
+        Map<String, String> uneven = Map.of("retention.bytes", "20MB", "retention.bytes.2", largest);
+        change(sites, sites.east, uneven);
+        for (Map<String, String> less : List.of(
+                Map.of("retention.bytes", "40MB"),
+                Map.of("retention.bytes", "unlimited", "retention.bytes.1", "10MB"))) {
+            change(sites, sites.west, less);
+            assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining("retention.bytes keeps less");
+        }
+
+        change(sites, sites.west, uneven);
+        switchTo(sites, sites.west);
+        switchTo(sites, sites.east);
+        change(sites, sites.west, Map.of("retention.bytes", largest));
+        switchTo(sites, sites.west);
+    }
+
+    private static void change(Sites sites, SimCluster cluster, Map<String, String> settings) {
+        cluster.await(sites.client(cluster).admin().changeSettings(settings));
+        sites.awaitCaughtUp(sites.west);
     }
 
     @Test
