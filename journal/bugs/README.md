@@ -59,6 +59,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |
 | [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
+| [small-transaction-fills-disks](small-transaction-fills-disks.md) | A small open transaction in every segment stopped `retention.bytes`, filled the disks and was not aborted |
 | [python-reader-ends-after-a-timeout](python-reader-ends-after-a-timeout.md) | A Python reader ended without an error once a wait for it had timed out |
 | [http-clients-cross-into-another-history](http-clients-cross-into-another-history.md) | Python's and Node's members, and publishers without a name, went on in another history |
 | [node-client-changes-header-names](node-client-changes-header-names.md) | Node's client stored a header under another name |

@@ -10,7 +10,9 @@ import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class PinWatch {
     private final Leadership leadership;
     private final Pins pins;
     private final String address;
+
+    /** Each broker's last, until it is found harmless. One abort may free nothing, and a full disk sends no other report. */
+    private final Map<Integer, ReportRoom> reports = new TreeMap<>();
+
     private @Nullable Weft client;
     private boolean busy;
 
@@ -35,16 +41,32 @@ final class PinWatch {
     }
 
     void onReport(ReportRoom room) {
-        if (!busy
-                && leadership.isActive()
-                && pins.bytesKeptOn(room.node()) > Math.max(room.spareBytes(), room.capacityBytes() / HARMLESS_SHARE)) {
+        reports.put(room.node(), room);
+        judge();
+    }
+
+    private void judge() {
+        if (busy || !leadership.isActive()) {
+            return;
+        }
+        reports.values().removeIf(room -> !isFilledByPins(room));
+        if (!reports.isEmpty()) {
             busy = true;
             // The brokers get time to delete and to report, before the next is judged.
             abortLargest()
                     .whenComplete((aborted, thrown) -> leadership
                             .loop()
-                            .execute(() -> leadership.loop().schedule(Times.LONG_CALL_NS, () -> busy = false)));
+                            .execute(() -> leadership.loop().schedule(Times.LONG_CALL_NS, this::resume)));
         }
+    }
+
+    private void resume() {
+        busy = false;
+        judge();
+    }
+
+    private boolean isFilledByPins(ReportRoom room) {
+        return pins.bytesKeptOn(room.node()) > Math.max(room.spareBytes(), room.capacityBytes() / HARMLESS_SHARE);
     }
 
     private CompletableFuture<?> abortLargest() {

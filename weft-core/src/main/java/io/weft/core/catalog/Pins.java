@@ -42,16 +42,27 @@ final class Pins {
         return pinned.containsKey(segment);
     }
 
-    /** The bytes of a broker's closed segments that would be gone if they were not pinned. */
+    /**
+     * How many bytes less a broker would hold if nothing were pinned: its pinned segments below the log's start, and the others as far as
+     * they would put it over its {@code retention.bytes}. Those are not counted, so they keep the start from rising.
+     */
     long bytesKeptOn(int node) {
-        long bytes = 0;
+        long trimmed = 0;
+        long toCount = 0;
         for (Long2ObjectMap.Entry<Pinned> pin : pinned.long2ObjectEntrySet()) {
-            IntList holders = closed.holders(pin.getLongKey());
-            if (holders != null && holders.contains(node) && isTrimmed(pin.getValue())) {
-                bytes += closed.get(pin.getLongKey()).length();
+            long segment = pin.getLongKey();
+            IntList holders = closed.holders(segment);
+            if (holders == null || !holders.contains(node)) {
+                continue;
+            }
+            if (isTrimmed(pin.getValue())) {
+                trimmed += closed.get(segment).length();
+            } else if (!closed.holdersInFull(segment).get(holders.indexOf(node)).uncounted()) {
+                toCount += closed.get(segment).length();
             }
         }
-        return bytes;
+        long belowLimit = Math.max(0, retention.limitOf(node) - closed.batchBytesOn(node));
+        return trimmed + Math.max(0, toCount - belowLimit);
     }
 
     void pin(long segment) {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an open transaction's segments and topics amid trims, repairs, deletions, restores and full disks. */
@@ -244,6 +245,49 @@ class PinnedSegmentsTest {
     }
 
     @Test
+    void aSmallOneInEverySegmentIsAbortedBeforeAnyPublishIsRefused() {
+        List<Transaction> open = beginOnSmallDisks("12MiB", 1);
+
+        assertThatThrownBy(() -> fillBeside(open, 64))
+                .isInstanceOf(TransactionAbortedException.class)
+                .hasMessageContaining("free space");
+
+        long end = desk.cluster.status().end();
+        desk.run(10_000);
+        assertThat(desk.cluster.status().start()).isPositive();
+        assertThat(desk.log(end - 200)).as("what the limit keeps").hasSize(200);
+        desk.publishKilobytes(300);
+    }
+
+    /** With the low limit the disks have room. With the high one they have little, but retention would free none. */
+    @ParameterizedTest
+    @CsvSource({"12MiB, 22", "40MiB, 36"})
+    void aSmallOneInEverySegmentStaysWhileItsAbortIsNotNeeded(String limit, int mebibytes) {
+        List<Transaction> open = beginOnSmallDisks(limit, 1);
+
+        int turns = fillBeside(open, mebibytes);
+        desk.run(20_000);
+
+        assertThat(desk.cluster.status().start()).isZero();
+        assertThat(desk.await(open.get(0).commitAsync()).messages()).isEqualTo(1 + turns);
+    }
+
+    /** Disks that are full send no more reports. */
+    @Test
+    void severalInEverySegmentAreAbortedInTurnOnFullDisks() {
+        fillBeside(beginOnSmallDisks("12MiB", 6), 26);
+        assertThat(desk.open()).hasSize(6);
+        desk.cluster
+                .machines()
+                .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (16 << 20)));
+
+        desk.run(120_000);
+
+        assertThat(desk.open()).isEmpty();
+        desk.publish("plain", List.of("x".repeat(500_000)));
+    }
+
+    @Test
     void onFullDisksWhatIsStoredCanBeCommittedOrAbortedAndMoreIsRefused() {
         startWithSmallDisks();
         Transaction stored = desk.stage(desk.transactor("stored"), "kept");
@@ -260,6 +304,35 @@ class PinnedSegmentsTest {
         long position = desk.await(stored.commitAsync()).firstPosition();
 
         assertThat(Desk.texts(desk.log(position))).containsExactly("kept");
+    }
+
+    /** With one shard, all share their segments. The timeout is short enough for batches to leave every 100 ms. */
+    private List<Transaction> beginOnSmallDisks(String limit, int count) {
+        desk.cluster.set("retention.bytes", limit).set("shards", "1");
+        startWithSmallDisks();
+        return IntStream.range(0, count)
+                .mapToObj(number -> desk.weft.transactor("t" + number).timeout(Duration.ofMinutes(14)))
+                .map(transactor -> desk.stage(desk.await(transactor.openAsync()), "first"))
+                .toList();
+    }
+
+    /** Publishes in turns, with a few bytes of each transaction, until a disk holds so much more. Returns the number of turns. */
+    private int fillBeside(List<Transaction> open, int mebibytes) {
+        long goal = mostUsedBytes() + ((long) mebibytes << 20);
+        int turns = 0;
+        for (; turns < 3_000 && mostUsedBytes() < goal; turns++) {
+            desk.publish("plain", List.of("x".repeat(40_000)));
+            open.forEach(transaction -> transaction.publish("out", bytes("small")));
+            desk.run(110);
+        }
+        return turns;
+    }
+
+    private long mostUsedBytes() {
+        return desk.cluster.machines().stream()
+                .mapToLong(node -> node.disk().usedBytes())
+                .max()
+                .orElseThrow();
     }
 
     private void startWithSmallDisks() {
