@@ -200,6 +200,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 | [Do readers and groups keep their promises in 0.6?](check-of-readers-0.6.md) | The reproductions' verdicts, a record of clients under faults, and a seed that failed |
 | [Do the standby, Kafka's transactions and the HTTP clients?](check-of-standby-0.6.md) | Records of clients through switches, promotions and faults, and what they found |
+| [Do the late fixes of 0.6 hold?](check-of-late-fixes-0.6.md) | Long transactions under retention, pairs with TLS and with f = 2, and what was still wrong |
 | [Which tests did release 0.6 replace?](replaced-tests-0.6.md) | Each with its reason, and a verdict from someone who did not write it |
 
 ## Bugs
