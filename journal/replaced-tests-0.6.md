@@ -138,3 +138,16 @@ The old tests were right for 0.5, and are outdated: each needed a peer that is n
 | Rule | What it asks now | Verdict |
 | --- | --- | --- |
 | `unconfirmed` | It leaves out named publishers over HTTP | Right: their open returns only a count, which `resume` checks. As strict for Java's publishers. The new `fence` rule for HTTP judges only a name's first process, since even a predecessor's open excuses a fence. `test_checker.py` has no case for either |
+
+## With the standby and Kafka's transactions
+
+Somebody other than its author read each change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The product simulation's readers at a standby | They are held to the moment that it had caught up to, and not to the primary's present | As strict as the promise |
+| Its operator | Asserts that a switch to tighter limits is refused, lifts them, and switches | Accepted. No seed now switches back with limits in force |
+| `LateCopiesTest` | The standby's three commands have their case in `SwitchAndPromotionTest` | Accepted |
+| Two tests that Kafka's transactions are refused | One now uses a bad id, and the other lost a line | Accepted |
+| The simulated Kafka listener | It sees that a producer has closed its connection. Seed 4 had a held `InitProducerId` fence its own producer | **Less strict.** The close overtakes the held request, which TCP's cannot. No seed can now show that fence, which costs no data and is a known issue. The close should follow the request |
+| `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, [one as expected to fail](bugs/own-zone-slow-on-uneven-links.md) |

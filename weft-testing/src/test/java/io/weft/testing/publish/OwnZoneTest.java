@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.LostException;
 import io.weft.protocol.net.Service;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.EnumMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,11 +33,27 @@ class OwnZoneTest {
     @CsvSource({"0.05, false", "0.6, false", "0.6, true"})
     void onlyTheTwoCopiesCrossZones(double share, boolean ownConnections) {
         fleet.evenOutLinks();
+        assertOnlyCopiesCross(share, ownConnections);
+        assertThat(crossed.getOrDefault(Service.FETCH, 0L)).isLessThan(published / 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.05, 0.5})
+    void soItIsOnUnevenLinks(double share) {
+        assertOnlyCopiesCross(share, false);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/own-zone-slow-on-uneven-links.md")
+    void alsoWithConnectionsOfThePublishersOwn() {
+        assertOnlyCopiesCross(0.5, true);
+    }
+
+    private void assertOnlyCopiesCross(double share, boolean ownConnections) {
         Fleet.Period period = measure(client -> client % ZONES, share, ownConnections);
 
         assertThat(publishedAbroad).isLessThan(published / 20);
         assertThat(publishedAbroad + crossed.get(Service.STORE)).isLessThan(published * 205 / 100);
-        assertThat(crossed.getOrDefault(Service.FETCH, 0L)).isLessThan(published / 20);
         assertThat(period.ackP99Ms()).isLessThan(60);
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
     }
