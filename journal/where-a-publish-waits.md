@@ -89,4 +89,12 @@ More threads would need the users' shares, named publishers and groups to be div
 
 ## The targets
 
-[The manual](../docs/performance.md#targets) has them.
+[The manual](../docs/performance.md#the-main-job) has 62dd17fe in turn with 0.5 and BookKeeper. There are two rounds where three were wanted, BookKeeper ran in only one, and no run had 20 GB of files.
+In the first round the disk carried only 1.8 to 2.0 GB/s for any of the three. Weft's step at 700,000/s then ended with 81,088 messages left over, 10 s after its minute.
+
+| Target | What stands in the way | The measurement |
+| --- | --- | --- |
+| 700,000/s | The shared disk | It is 82% of the peak and more than fio carried. All the slowest batches lie beside slow writes |
+| Cores | System calls | They are 2.0 of the lanes' 3.4 cores. Larger rounds save 0.4, and cost 0.7 ms |
+| The median | Two syncs in a row | They take 2.9 ms with fio under the same load |
+| `single` and `own-connections` | The tail, and not the rate | Medians are 8 to 13 ms on a quiet host. Pauses and slow writes lie beside most of the slowest, and some stalls are unexplained |
