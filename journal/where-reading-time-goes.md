@@ -26,7 +26,12 @@ The limit below is 100 such frames a second for each reader. It leaves out gathe
 | `full` | 2.5 + 3.6, 2.1 + 3.3, 2.2 + 3.4 | 89, 23, 26 | 1.9 + 2.0, 1.4 + 1.5, 1.3 + 1.6 | 31, 18, 18 | 0.51 | 0.35. **Missed** | 0.6 + 0.6 |
 | `many-topics` | 35 + 28, 31 + 28, 22 + 23 | 52, 23, 15 | 36 + 20, 28 + 15, 34 + 16 | 26, 16, 18 | 0.86 | 1. **Not shown:** the one pair on a quiet host has 1.10 | 3.9 + 4.8 |
 
-Single steps of nearly the same code cost 3.5 + 4.0 for `members` at 50,000/s, and 4.3 + 4.2 for `by-topic` at 200,000/s. Their limit is 1.0 + 1.2, and 0.5 had cost about 12 for each. So both miss their targets, of 0.35 and 0.45.
+These are of 298e08bb, with the usual echoes, and with `prime=8 seconds=4`. `members` ran three times in turn at 50,000/s, and `by-topic` once at 200,000/s.
+
+| Load | c8f3c50e: cost | Delivery p99, ms | Now: cost | p99 | Ratio of medians | Target | The limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `members` | 6.2 + 4.9, 5.1 + 4.5, 5.5 + 5.5 | 3,963, 4,649, 2,045 | 3.7 + 4.1, 3.1 + 3.8, 2.9 + 3.6 | 22, 29, 21 | 0.63 | 0.35. **Missed** | 1.0 + 1.2 |
+| `by-topic` | 6.0 + 6.6 | 33 | 5.9 + 4.6 | 29 | 0.83 | 0.45. **Missed** | 1.0 + 1.2 |
 
 ## Where it goes
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.LostException;
 import io.weft.protocol.net.Service;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.EnumMap;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishers that name their zone, on a {@link Fleet} of nine brokers in three. Times are simulated. */
 class OwnZoneTest {
