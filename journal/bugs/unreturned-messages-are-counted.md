@@ -17,6 +17,9 @@ Over HTTP it took no compression, and five good messages had a count of 3 when t
 
 **Cost.** Such a poll costs the group two records, where the rest of a window cost none.
 
+**Open in part.** A window that a poll asked for and did not return stays counted after a close, a seek or a release.
+[A patch](../alternatives/take-back-unreturned-window.patch) takes it back, and only the patch has tests of it. It is held back until the product simulation has passed with it.
+
 **What remains.** A stream over HTTP sends its next round as soon as a commit is stored. So a client that commits and leaves has been handed one round more than it dealt with.
 
 **Test.** `PoisonMessageTest.messagesForWhichAPollHadNoRoomAreNotCounted`.
