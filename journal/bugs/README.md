@@ -10,6 +10,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | --- | --- |
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | With `countDeliveries()`, messages that a poll asked for and did not return stay counted if the member closes, seeks or gives up slots, so good ones can reach 3 |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
+| [good-job-beside-poison-is-set-aside](good-job-beside-poison-is-set-aside.md) | A good message beside a poison one can reach a count of 3 before its job has run |
 | [own-zone-slow-on-uneven-links](own-zone-slow-on-uneven-links.md) | On uneven links, publishers with their own connections wait longer in zones |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
