@@ -40,7 +40,7 @@ Neither stand was traced, and starved processors may explain both.
 | Case | Verdict |
 | --- | --- |
 | A replay after a skip has ended | [The message was still left out](bugs/member-keeps-forgotten-skip.md). Fixed |
-| Members that count, and leave cleanly | [Good messages reached a count of 3](bugs/unreturned-messages-are-counted.md). Fixed in part |
+| Members that count, and leave cleanly | [Good messages reached a count of 3](bugs/unreturned-messages-are-counted.md). Fixed |
 | Skips and resets, poison messages with up to eight members, hung and evicted members, rights, a revoked token, `accept_loss` and bad parameters | Held |
 
 ## A seed that failed

@@ -8,7 +8,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
-| [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | With `countDeliveries()`, messages that a poll asked for and did not return stay counted if the member closes, seeks or gives up slots, so good ones can reach 3 |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [good-job-beside-poison-is-set-aside](good-job-beside-poison-is-set-aside.md) | A good message beside a poison one can reach a count of 3 before its job has run |
 | [own-zone-slow-on-uneven-links](own-zone-slow-on-uneven-links.md) | On uneven links, publishers with their own connections wait longer in zones |
@@ -59,6 +58,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [crowd-collapses-a-lane](crowd-collapses-a-lane.md) | Thousands of publishers with connections of their own carried half of what 0.5 did |
+| [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |
 | [long-transaction-empties-log](long-transaction-empties-log.md) | The commit of a long transaction made old bytes count as new, so `retention.bytes` trimmed recent messages |
 | [small-transaction-fills-disks](small-transaction-fills-disks.md) | A small open transaction in every segment stopped `retention.bytes`, filled the disks and was not aborted |

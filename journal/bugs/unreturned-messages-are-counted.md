@@ -7,7 +7,10 @@ Over HTTP it took no compression, and five good messages had a count of 3 when t
 
 **Cause.** A window covers 512 KiB of stored bytes. A poll ends at 4 MiB of copies, and a round over HTTP at 256 KiB of JSON. The rest of the window stayed counted, once for each member that left before it got there.
 
-**Fix.** A poll that ends for want of room takes the rest of its window back, ahead of any commit, release or leave.
+A poll that timed out also left a whole window counted, which it had asked for and not returned. A first fix, for full polls only, missed that.
+
+**Fix.** A member takes back all that it has asked for and not handed over whenever it is done with a window: when a poll returns messages, when it goes back, and when reading stops.
+That goes ahead of any later commit, release or leave. It is sent only if the group has confirmed the window, so it never uncounts an earlier delivery.
 
 | Option | Why not |
 | --- | --- |
@@ -17,9 +20,7 @@ Over HTTP it took no compression, and five good messages had a count of 3 when t
 
 **Cost.** Such a poll costs the group two records, where the rest of a window cost none.
 
-**Open in part.** A window that a poll asked for and did not return stays counted after a close, a seek or a release.
-[A patch](../alternatives/take-back-unreturned-window.patch) takes it back, and only the patch has tests of it. It is held back until the product simulation has passed with it.
-
 **What remains.** A stream over HTTP sends its next round as soon as a commit is stored. So a client that commits and leaves has been handed one round more than it dealt with.
+A member that crashes or is dropped between the count and the poll leaves that window counted, since nobody can tell whether it was handed over.
 
-**Test.** `PoisonMessageTest.messagesForWhichAPollHadNoRoomAreNotCounted`.
+**Test.** `PoisonMessageTest.messagesForWhichAPollHadNoRoomAreNotCounted`, and the two tests `aWindowThatNoPollReturned...` there.

@@ -69,8 +69,8 @@ record Delivery(
             bytes += chunk.bytes();
             cursor.begin(chunk);
         }
-        if (counts != null && (!room || count == maxMessages)) {
-            counts.onPollFull();
+        if (counts != null && count > 0) {
+            counts.onHanded(cursor.position());
         }
         if (count > 0) {
             floors.onDelivered();
@@ -93,6 +93,13 @@ record Delivery(
             }
             new Bounds(bounds.start(), bounds.end())
                     .check(outside.position(), bounds.clearOfTrim(), outside.lossIsCertain());
+        }
+    }
+
+    /** Reading stops, so what was counted for the next poll may never be handed over. */
+    void onStopped() {
+        if (counts != null) {
+            counts.takeBack();
         }
     }
 

@@ -79,6 +79,7 @@ final class Supply {
     }
 
     void stop(long position) {
+        delivery.onStopped();
         inbox.newRound();
         cursor.reset(position);
         if (subscription != null) {

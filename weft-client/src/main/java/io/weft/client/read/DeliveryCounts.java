@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.Handout;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,14 @@ public final class DeliveryCounts {
     private @Nullable CompletableFuture<Optional<List<Handout>>> answer;
     private long askedNs;
 
+    /** Whether a message waits for the answer. None may, if that is to a taking back. */
+    private boolean held;
+
+    private @Nullable Assignment askedUnder;
+
+    /** The answer about the last window that was asked for. */
+    private CompletableFuture<Optional<List<Handout>>> counted = new CompletableFuture<>();
+
     public DeliveryCounts(ReadLoop home, Inbox inbox, AssignedSlots owned, Membership membership) {
         this.home = home;
         this.inbox = inbox;
@@ -61,11 +70,13 @@ public final class DeliveryCounts {
      */
     public int take(int slot, long position, int room) {
         if (pass != owned.pass()) {
+            takeBack();
             pass = owned.pass();
             known = null;
             window = NOTHING;
             answer = null;
         } else if (answer != null && !answer.isDone()) {
+            held = true;
             return HELD;
         } else if (answer != null) {
             answer.join().ifPresent(handouts -> {
@@ -79,29 +90,46 @@ public final class DeliveryCounts {
             handedTo = position + 1;
             return Math.max(0, Handout.count(known, slot, position) - 1);
         }
-        if (room > 0) {
-            asked = known == null ? NOTHING : windowAt(position, room, known);
-            ask(asked, false);
+        if (room > 0 && position < handedTo) {
+            takeBack();
         }
+        if (room > 0 && answer == null) {
+            asked = known == null ? NOTHING : windowAt(position, room, known);
+            askedUnder = Objects.requireNonNull(owned.assignment());
+            askedNs = home.loop().nowNs();
+            handedTo = window.to();
+            counted = notes.count(askedUnder, asked);
+            answer = counted;
+        }
+        held = true;
         return HELD;
     }
 
-    /** A poll has ended for want of room. The rest of its window is no longer counted, since this member may never return that. */
-    public void onPollFull() {
-        if (handedTo < window.to()) {
-            ask(new Handout(window.slots(), handedTo, window.to(), 1), true);
-            window = new Handout(window.slots(), handedTo, handedTo, 1);
-            asked = window;
+    /** A poll that handed messages over has ended. Their work may end the process, so nothing past them stays counted. */
+    public void onHanded(long reached) {
+        if (reached >= window.to()) {
+            handedTo = window.to();
+        }
+        takeBack();
+    }
+
+    /** Has the group uncount all that was asked for and not handed over, ahead of the member's later steps. */
+    public void takeBack() {
+        held = false;
+        Handout last = answer == null ? window : asked;
+        long from = answer == null ? handedTo : asked.from();
+        if (from < last.to()) {
+            asked = new Handout(last.slots(), from, from, 1);
+            window = asked;
+            handedTo = from;
+            askedNs = home.loop().nowNs();
+            answer = notes.takeBack(
+                    Objects.requireNonNull(askedUnder), new Handout(last.slots(), from, last.to(), 1), counted);
         }
     }
 
-    private void ask(Handout handout, boolean takesBack) {
-        askedNs = home.loop().nowNs();
-        answer = notes.count(Objects.requireNonNull(owned.assignment()), handout, takesBack);
-    }
-
     public boolean isWaiting() {
-        return answer != null;
+        return held && answer != null;
     }
 
     /** For how long it has waited for the group. */

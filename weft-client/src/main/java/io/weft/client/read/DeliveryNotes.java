@@ -72,16 +72,35 @@ final class DeliveryNotes {
     }
 
     /** Completes with the group's counts, or after a pause with none if the slots have moved. Any other refusal ends the reader. */
-    CompletableFuture<Optional<List<Handout>>> count(Assignment under, Handout handout, boolean takesBack) {
+    CompletableFuture<Optional<List<Handout>>> count(Assignment under, Handout handout) {
+        return change(under, handout, null);
+    }
+
+    /** The same for the end of a handout. It goes out only if the group has confirmed that one, or it could uncount an earlier one. */
+    CompletableFuture<Optional<List<Handout>>> takeBack(
+            Assignment under, Handout rest, CompletableFuture<Optional<List<Handout>>> whole) {
+        return change(under, rest, whole);
+    }
+
+    private CompletableFuture<Optional<List<Handout>>> change(
+            Assignment under, Handout handout, @Nullable CompletableFuture<Optional<List<Handout>>> undone) {
         CompletableFuture<Optional<List<Handout>>> counted = new CompletableFuture<>();
-        MemberSteps.Action step = (leftNs, onDone, onFailure) -> count(
-                new CountHandout(
-                        group, under.member(), nextSequence.getAsLong(), under.generation(), handout, takesBack),
-                answer -> {
-                    counted.complete(answer);
-                    inbox.signal();
-                },
-                onDone);
+        Consumer<Optional<List<Handout>>> onAnswer = answer -> {
+            counted.complete(answer);
+            inbox.signal();
+        };
+        MemberSteps.Action step = (leftNs, onDone, onFailure) -> {
+            if (undone != null && undone.getNow(Optional.empty()).isEmpty()) {
+                onAnswer.accept(Optional.empty());
+                home.loop().execute(() -> onDone.accept(new Done()));
+                return;
+            }
+            long sequence = nextSequence.getAsLong();
+            count(
+                    new CountHandout(group, under.member(), sequence, under.generation(), handout, undone != null),
+                    onAnswer,
+                    onDone);
+        };
         home.loop().execute(() -> steps.add(null, step, done -> {}, failure -> {}));
         return counted;
     }

@@ -120,7 +120,9 @@ final class MemberRequests {
             throw keysGone(count.group());
         }
         if (count.sequence() > member.sequence && handout.to() > handout.from()) {
-            GroupQuota.checkGrowth(bucket, count.group(), Uncommitted.HANDOUT_BYTES);
+            if (!count.takesBack()) {
+                GroupQuota.checkGrowth(bucket, count.group(), Uncommitted.HANDOUT_BYTES);
+            }
             record(bucket, count);
         }
         return new Handouts(group.uncommitted.handoutsOf(owned));

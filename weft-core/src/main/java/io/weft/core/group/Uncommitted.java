@@ -80,11 +80,13 @@ final class Uncommitted {
     /** Shortens a handout that ends with these messages. Any such has the same effect on the counts. */
     void takeBack(Handout rest) {
         Handout whole = first(handout -> handout.to() == rest.to()
-                && handout.from() < rest.from()
+                && handout.from() <= rest.from()
                 && handout.slots().equals(rest.slots()));
         if (whole != null) {
             add(whole, -1);
-            addOnce(new Handout(whole.slots(), whole.from(), rest.from(), 1));
+            if (whole.from() < rest.from()) {
+                addOnce(new Handout(whole.slots(), whole.from(), rest.from(), 1));
+            }
         }
     }
 

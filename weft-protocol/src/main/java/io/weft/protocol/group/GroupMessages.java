@@ -257,7 +257,7 @@ public final class GroupMessages {
 
     /**
      * Counts messages that a member is about to hand over. It is fenced like a commit. With none it only asks for the counts.
-     * With {@code takesBack} they are the end of its last handout, for which the poll had no room.
+     * With {@code takesBack} they are all or the end of its last handout, which it has not handed over.
      */
     @Sized
     @Tag(0x2F93C6B1)

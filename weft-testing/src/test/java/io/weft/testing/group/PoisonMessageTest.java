@@ -103,6 +103,46 @@ class PoisonMessageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aWindowThatNoPollReturnedIsNotCountedAfterAClose(int pauseMs) {
+        scene.publish(40);
+        for (int round = 0; round < 8; round++) {
+            App worker = member(ReaderBuilder::countDeliveries).polling(false);
+            pollChecked(worker, 3);
+            if (round % 2 == 1) {
+                scene.cluster.await(worker.reader.commitAsync());
+            }
+            scene.run(100);
+            assertThat(worker.reader.poll(Duration.ZERO)).isEmpty();
+            if (pauseMs > 0) {
+                scene.run(pauseMs);
+            }
+            scene.cluster.await(worker.close());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWindowThatNoPollReturnedIsNotCountedAfterASeekOrARelease(boolean seeks) {
+        scene.publish(200);
+        App first = member(builder -> builder.countDeliveries().sharedByKey()).polling(false);
+        pollChecked(first, 3);
+        scene.run(100);
+        assertThat(first.reader.poll(Duration.ZERO)).isEmpty();
+
+        if (seeks) {
+            first.reader.seek(0);
+        } else {
+            App second =
+                    member(builder -> builder.countDeliveries().sharedByKey()).polling(false);
+            scene.run(400);
+            readOn(first, 10);
+            readOn(second, 20);
+        }
+        readOn(first, 20);
+    }
+
     @Test
     void aHandlerThatThrowsCountsToo() {
         scene.publish(3);
