@@ -7,7 +7,6 @@ import re
 import subprocess
 import sys
 import uuid
-import zipfile
 from pathlib import Path
 
 from . import cluster, peers
@@ -75,21 +74,18 @@ class Weft(System):
 
     def bench_command(self, tuning):
         weft = self.cluster
-        launcher = generator(self.options.client or self.options.weft, weft.folder)
+        launcher = generator(self.options.client or self.options.weft)
         return [*launcher, "bench", "--server", weft.server, "--dir", weft.home, *weft.credentials()]
 
 
-def generator(weft, folder):
-    """The launcher of this checkout's load generator and checker, over the client of another. It may use the folder."""
+def generator(weft):
+    """The launcher of this checkout's load generator and checker, over the client of another."""
     ours, theirs = cluster.library(cluster.WEFT), cluster.library(weft)
     if ours == theirs:
         return [cluster.WEFT]
-    for file in ours.glob("weft-*.jar"):
-        with zipfile.ZipFile(file) as jar:
-            names = [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)]
-            jar.extractall(folder / "generator", names)
+    commands = [jar for module in ("cli", "local", "bench", "check") for jar in ours.glob(f"weft-{module}-*.jar")]
     # Our jars come last, for the types that the generator names and an older client lacks.
-    return cluster.bench_launcher(folder / "generator", theirs / "*", ours / "*")
+    return cluster.bench_launcher(*commands, theirs / "*", ours / "*")
 
 
 class KafkaClients(System):

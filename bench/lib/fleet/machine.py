@@ -192,7 +192,7 @@ class Client(Machine):
     def launcher(self):
         plan = self.plan
         if not plan.is_kafka:
-            return [*systems.generator(plan.weft, self.folder), "bench", "--server", plan.seeds]
+            return [*systems.generator(plan.weft), "bench", "--server", plan.seeds]
         return [*cluster.bench_launcher(cluster.library(cluster.WEFT) / "*", jvm=systems.LARGE_HEAP), "bench",
                 "--kafka", ",".join(map(plan.address, plan.brokers)), "--kafka-partitions", len(plan.brokers),
                 "--kafka-producers", 4]

@@ -7,7 +7,7 @@ the others' logs, so they waited for voters that this cluster never had.
 
 **Cause.** A roster held members, a term and an index, and no origin.
 
-**Fix.** A roster holds the leader's `Descent`, and is compared as a log is. A search for the voters believes only the origin that most
+**Fix.** A roster holds the leader's `LogLineage`, and is compared as a log is. A search for the voters believes only the origin that most
 nodes answer with.
 
 **Test.** `ForeignFolderTest.aSparesRosterOfAnEarlierClusterIsRefused` and `aSearchForTheVotersDoesNotBelieveAForeignRoster`.

@@ -7,7 +7,7 @@ abandoned log won, and 100 acknowledged messages were gone.
 
 **Cause.** A recovery takes the era after that of the best log heard, so terms did not tell the two logs apart.
 
-**Fix.** Voters compare their logs' histories as well as their origins (`Descent`). Two logs of which neither goes on from the
+**Fix.** Voters compare their logs' histories as well as their origins (`LogLineage`). Two logs of which neither goes on from the
 other are never ordered by terms. The one that a leader or a majority outvotes is dropped if its history is also the older, and
 otherwise its node stops.
 

@@ -1,8 +1,8 @@
 package io.weft.cli;
 
-import io.weft.cli.common.ServerOptions;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
+import io.weft.local.command.ServerOptions;
 import io.weft.protocol.front.Status;
 import java.time.Duration;
 import java.util.ArrayList;

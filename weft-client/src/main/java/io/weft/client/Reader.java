@@ -51,7 +51,7 @@ public final class Reader implements AutoCloseable {
     private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
     private final PollWatch polls;
-    private final Supply supply;
+    private final ReaderSource supply;
     private final Seeker seeker;
 
     /** Whether {@link #position} has been called since the last poll. */
@@ -85,7 +85,7 @@ public final class Reader implements AutoCloseable {
         DeliveryCounts counts =
                 membership != null && member.counts() ? new DeliveryCounts(home, inbox, owned, membership) : null;
         this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, counts, this::onLost);
-        this.supply = new Supply(home, options, delivery, membership, until);
+        this.supply = new ReaderSource(home, options, delivery, membership, until);
         this.seeker = new Seeker(delivery, supply);
         this.commits =
                 membership == null ? null : new Commits(owned, accepted, cursor, home, membership, seeker::sought);

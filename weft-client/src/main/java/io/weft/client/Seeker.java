@@ -13,7 +13,7 @@ final class Seeker {
     static final long NOWHERE = -1;
 
     private final Delivery delivery;
-    private final Supply supply;
+    private final ReaderSource supply;
     private final AssignedSlots owned;
     private final AcceptedLosses accepted;
     private long soughtPosition = NOWHERE;
@@ -30,7 +30,7 @@ final class Seeker {
         PAST_LOSS
     }
 
-    Seeker(Delivery delivery, Supply supply) {
+    Seeker(Delivery delivery, ReaderSource supply) {
         this.delivery = delivery;
         this.supply = supply;
         this.owned = delivery.owned();

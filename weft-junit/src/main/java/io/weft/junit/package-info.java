@@ -1,2 +1,2 @@
-/** Metrics, probes and the web page. */
+/** A cluster for the JUnit tests of applications. */
 package io.weft.junit;

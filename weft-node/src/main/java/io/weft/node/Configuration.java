@@ -6,7 +6,7 @@ import static io.weft.node.ProcessSettings.TLS_KEY;
 
 import io.netty.handler.ssl.SslContext;
 import io.weft.core.Node;
-import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.context.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;

@@ -2,14 +2,14 @@ package io.weft.node;
 
 import io.weft.core.Node;
 import io.weft.core.broker.BrokerSettings;
-import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Lineage.Ancestor;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.settings.KafkaSettings;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Lineage.Ancestor;
 import io.weft.kafka.KafkaListener;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;

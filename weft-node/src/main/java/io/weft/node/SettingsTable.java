@@ -2,8 +2,8 @@ package io.weft.node;
 
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.consensus.RaftConsensus;
+import io.weft.core.epochlog.IndexSettings;
 import io.weft.core.host.Setting;
-import io.weft.core.index.IndexSettings;
 import io.weft.core.settings.SharedSetting;
 import io.weft.core.shard.ShardSettings;
 import io.weft.core.topicindex.Indexers;

@@ -58,7 +58,7 @@ class ArchitectureTest {
                 .layer("node")
                 .definedBy("io.weft.node..")
                 .layer("cli")
-                .definedBy("io.weft.cli..")
+                .definedBy("io.weft.cli..", "io.weft.local..", "io.weft.bench..", "io.weft.check..")
                 .whereLayer("protocol")
                 .mayNotAccessAnyLayer()
                 .whereLayer("client")

@@ -1,10 +1,10 @@
 package io.weft.core.access;
 
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.PendingChange;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.PendingChange;
+import io.weft.core.api.RequestLimiter;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;

@@ -1,8 +1,8 @@
 package io.weft.core.access;
 
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AccessMessages.KeyId;

@@ -63,7 +63,7 @@ public final class ArchiveRegistry implements RootPart {
     final ManifestHead manifest;
     final Leases leases;
     final HoldTable holds;
-    final Mending mending;
+    final ArchiveRepair mending;
     final TidyClock tidyClock = new TidyClock(this);
     final Ownership ownership = new Ownership(this);
     final Adoption adoption = new Adoption(this);
@@ -99,7 +99,7 @@ public final class ArchiveRegistry implements RootPart {
         this.holds = new HoldTable(root, this::lastGeneration);
         this.manifest = new ManifestHead(root, catalog, holds);
         this.leases = new Leases(root, catalog, manifest);
-        this.mending = new Mending(this);
+        this.mending = new ArchiveRepair(this);
         topics.observe(this::onTopic);
         topics.locateKept(name -> kept.keptFrom(name, ArchiveBounds.logStart(root.view())));
         topics.locateClean(kept::cleanTo);
@@ -115,7 +115,7 @@ public final class ArchiveRegistry implements RootPart {
         return adoption.needsOriginal();
     }
 
-    public Mending mending() {
+    public ArchiveRepair mending() {
         return mending;
     }
 

@@ -52,7 +52,7 @@ public final class ArchiveSalvage {
     private final boolean hasWholeLog;
     private final Manifest manifest;
     private final Inventory inventory;
-    private final List<Mending.Series> changes = new ArrayList<>();
+    private final List<ArchiveRepair.Series> changes = new ArrayList<>();
     private final List<TopicRange> ranges = new ArrayList<>();
     private Map<Long, List<FileEntry>> whole = Map.of();
     private Map<Long, List<FileEntry>> lost = Map.of();
@@ -171,12 +171,12 @@ public final class ArchiveSalvage {
         return new ArchivePlan((int) objects, localStart > root.view.start() ? localStart : 0, ranges, 0);
     }
 
-    public Mending.Mend mend() {
+    public ArchiveRepair.Mend mend() {
         List<ManifestTree.Link> pages = lostPages().toList();
         LongSet used = new LongOpenHashSet(inventory.segments);
         changes.forEach(change ->
                 change.added().forEach(file -> file.stored().segments().forEach(used::add)));
-        return new Mending.Mend(
+        return new ArchiveRepair.Mend(
                 root.lastEdit,
                 root.view.start(),
                 ArchiveBounds.logStart(root.view),

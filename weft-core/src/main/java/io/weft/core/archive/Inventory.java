@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.core.archive.file.FileInfo;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.wire.Done;

@@ -9,7 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.file.FileInfo;
 import io.weft.core.archive.file.FileWriter;
-import io.weft.core.timeline.Lineage;
+import io.weft.core.history.Lineage;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
 import java.util.List;

@@ -128,7 +128,7 @@ public record KeptTopic(
                 : withLoss(series == last.series() ? last.to() : end);
     }
 
-    KeptTopic after(Mending.Series change) {
+    KeptTopic after(ArchiveRepair.Series change) {
         long nextEnd = change.end();
         long nextCopiedBytes = copiedBytes + FileEntry.bytesOf(change.added());
         Cleaned last = tidied.cleaned;

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.RelayedReads.ReadObject;
 import io.weft.core.archive.file.ArchiveFile;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;

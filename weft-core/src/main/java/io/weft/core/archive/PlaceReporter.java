@@ -2,7 +2,7 @@ package io.weft.core.archive;
 
 import io.weft.core.archive.VoterPlaces.ReportPlace;
 import io.weft.core.archive.VoterPlaces.VoterPlace;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.time.Times;
 

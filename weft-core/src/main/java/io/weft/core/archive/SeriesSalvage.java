@@ -139,7 +139,7 @@ final class SeriesSalvage {
     }
 
     /** What the root has to change, if anything. */
-    Optional<Mending.Series> change(long lostTo) {
+    Optional<ArchiveRepair.Series> change(long lostTo) {
         Set<FileEntry> before = new HashSet<>(whole);
         Set<FileEntry> after = new HashSet<>(files.values());
         if (before.equals(after) && lost.isEmpty() && lostPages.isEmpty() && end == listedEnd) {
@@ -153,7 +153,7 @@ final class SeriesSalvage {
         List<UnlistedFiles.Found> used = taken.stream()
                 .filter(found -> staying.contains(found.file().stored()))
                 .toList();
-        return Optional.of(new Mending.Series(
+        return Optional.of(new ArchiveRepair.Series(
                 series,
                 end,
                 FileEntry.bytesOf(List.copyOf(files.values())),

@@ -1,13 +1,13 @@
 package io.weft.core.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.history.Origin;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
-import io.weft.core.timeline.Origin;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;

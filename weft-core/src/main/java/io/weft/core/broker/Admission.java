@@ -4,8 +4,8 @@ import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;

@@ -1,12 +1,12 @@
 package io.weft.core.broker;
 
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.Drained;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRequests;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRequests;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
 import io.weft.core.replica.Pusher;

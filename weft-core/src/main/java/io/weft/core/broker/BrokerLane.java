@@ -5,7 +5,7 @@ import static io.weft.protocol.wire.MalformedException.require;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.Drained;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;

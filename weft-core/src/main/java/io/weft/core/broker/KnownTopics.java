@@ -1,6 +1,6 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Backoff;

@@ -1,7 +1,7 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.shard.ShardOutcomes;
 import io.weft.protocol.index.DigestHeader;

@@ -1,6 +1,6 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.ShardInfo;

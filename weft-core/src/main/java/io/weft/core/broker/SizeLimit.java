@@ -1,6 +1,6 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.time.Times;

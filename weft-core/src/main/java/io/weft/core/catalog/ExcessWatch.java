@@ -1,7 +1,7 @@
 package io.weft.core.catalog;
 
 import io.weft.core.catalog.FreeSpace.Room;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;

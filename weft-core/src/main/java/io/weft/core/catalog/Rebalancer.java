@@ -3,7 +3,7 @@ package io.weft.core.catalog;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CopyOrders.Order;
 import io.weft.core.catalog.FreeSpace.Room;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.RepairLoad;

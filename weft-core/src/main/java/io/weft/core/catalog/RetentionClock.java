@@ -1,7 +1,7 @@
 package io.weft.core.catalog;
 
 import io.weft.core.catalog.Retention.AgeLog;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;

@@ -3,7 +3,7 @@ package io.weft.core.catalog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
 import io.weft.core.segment.SegmentInfo.Kind;

@@ -1,8 +1,8 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ProgressJudge.Progress;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ProgressJudge.Progress;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Failure;
 import java.util.List;

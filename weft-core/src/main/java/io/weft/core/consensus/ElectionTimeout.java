@@ -2,7 +2,7 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
-import io.weft.core.cluster.PauseDetector;
+import io.weft.core.context.PauseDetector;
 import io.weft.protocol.net.Loop;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,12 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
-import io.weft.core.cluster.ProgressJudge;
-import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.consensus.Messages.Beat;
 import io.weft.core.consensus.Messages.Body;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.TakeOver;
+import io.weft.core.context.ProgressJudge;
+import io.weft.core.context.ProgressJudge.Progress;
 import io.weft.protocol.net.OncePerTurn;
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -2,8 +2,8 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Entry;
+import io.weft.core.history.Origin;
 import io.weft.core.membership.VoterSearch;
-import io.weft.core.timeline.Origin;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Handwritten;

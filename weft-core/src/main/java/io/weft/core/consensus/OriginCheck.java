@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
+import io.weft.core.history.Origin;
+import io.weft.core.history.Rollback;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
-import io.weft.core.timeline.Origin;
-import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps logs of different {@link Descent} apart, whose terms and indexes say nothing about each other. A voter that has such a
+ * Keeps logs of different {@link LogLineage} apart, whose terms and indexes say nothing about each other. A voter that has such a
  * log counts as missing. If it leads, or they are a majority, this node gives way. It drops a log that a later recovery of its
  * own cluster has given up. Otherwise it stops, with its log untouched. A {@link Roster} counts as a log.
  */
@@ -46,7 +46,7 @@ final class OriginCheck {
     record AskOrigin() implements Request<LogOrigin> {}
 
     /** It is null if the node has no log, or one in which nothing has been stored. */
-    record LogOrigin(@Nullable Descent descent) {}
+    record LogOrigin(@Nullable LogLineage descent) {}
 
     private final Host host;
     private final Loop loop;
@@ -59,10 +59,10 @@ final class OriginCheck {
     private final ArrayDeque<String> kin = new ArrayDeque<>();
 
     /** The logs that have been shown in this round. */
-    private final SortedMap<Integer, Descent> offered = new TreeMap<>();
+    private final SortedMap<Integer, LogLineage> offered = new TreeMap<>();
 
     private @Nullable Summary examined;
-    private @Nullable Descent own;
+    private @Nullable LogLineage own;
     private boolean halting;
 
     /** {@code roster} gives the one that this node shows in place of its log, if any. */
@@ -85,7 +85,7 @@ final class OriginCheck {
     }
 
     /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
-    void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
+    void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable LogLineage> onVerdict) {
         strangers.remove(peer.node());
         Summary log = peer.log();
         if (log == null || (own() == null && !peer.leads() && (log.isRoster() || !log.isFormed()))) {
@@ -105,7 +105,7 @@ final class OriginCheck {
 
     @Nullable
     Origin origin() {
-        Descent mine = own();
+        LogLineage mine = own();
         return mine == null ? null : mine.origin();
     }
 
@@ -120,7 +120,7 @@ final class OriginCheck {
      * side a majority, and both sides' seats may look alike.
      */
     String obstacleAmong(List<Integer> voters) {
-        Descent mine = own();
+        LogLineage mine = own();
         if (mine != null) {
             offered.put(host.settings().get(NodeSettings.NODE_ID), mine);
         }
@@ -149,8 +149,8 @@ final class OriginCheck {
         return halting;
     }
 
-    private Verdict judge(String address, Standing peer, @Nullable Descent theirs) {
-        Descent mine = own();
+    private Verdict judge(String address, Standing peer, @Nullable LogLineage theirs) {
+        LogLineage mine = own();
         if (mine != null && theirs != null && mine.origin().isSameAs(theirs.origin()) && !kin.contains(address)) {
             kin.add(address);
         }
@@ -213,16 +213,16 @@ final class OriginCheck {
                 () -> host.halt(cause));
     }
 
-    private @Nullable Descent own() {
+    private @Nullable LogLineage own() {
         Roster shown = roster.get();
         return shown != null ? shown.descent() : ofLog();
     }
 
     /** Once entries are applied, the log is replayed only if neither the last answer nor the running machine is settled for it. */
-    private @Nullable Descent ofLog() {
+    private @Nullable LogLineage ofLog() {
         Image log = image.get();
         Summary summary = log == null ? null : log.summary();
-        Descent applied = summary == null ? null : Descent.of(machine.view(), machine.view(), summary);
+        LogLineage applied = summary == null ? null : LogLineage.of(machine.view(), machine.view(), summary);
         if (log == null || summary == null) {
             own = null;
         } else if (applied != null && own != null && own.at(summary).isSettled()) {
@@ -238,7 +238,7 @@ final class OriginCheck {
      * The last entry may name a history that never commits. Those before it have committed, since a leader sends one at a time.
      * So has the entry of a restore, which is the only one in its term.
      */
-    private @Nullable Descent replay(Image log, Summary summary) {
+    private @Nullable LogLineage replay(Image log, Summary summary) {
         Consensus.StateMachine blank = machine.blank();
         if (blank == null) {
             return null;
@@ -253,6 +253,6 @@ final class OriginCheck {
             applier.apply(entry.index(), requireNonNull(entry.data()));
             committed = RestoredLog.isFirstEntry(log, entry) ? blank.view() : committed;
         }
-        return Descent.of(committed, blank.view(), summary);
+        return LogLineage.of(committed, blank.view(), summary);
     }
 }

@@ -2,12 +2,12 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.FetchImage;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.consensus.Messages.Survey;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ProgressJudge.Progress;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;

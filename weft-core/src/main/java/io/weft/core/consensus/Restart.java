@@ -251,7 +251,7 @@ final class Restart {
         return sessions.to(new Endpoint(address, Service.RAFT));
     }
 
-    private void join(int leader, Summary leaderLog, @Nullable Descent descent) {
+    private void join(int leader, Summary leaderLog, @Nullable LogLineage descent) {
         Session session = session(contacts.of(leader));
         session.call(
                 new JoinVoters(self.node(), boot, self.address()),
@@ -431,7 +431,7 @@ final class Restart {
         }
 
         private void onChecked(
-                String address, Standing standing, OriginCheck.Verdict verdict, @Nullable Descent descent) {
+                String address, Standing standing, OriginCheck.Verdict verdict, @Nullable LogLineage descent) {
             ended |= origins.isHalting();
             if (verdict == OriginCheck.Verdict.COMPARABLE) {
                 onAnswer(address, standing, descent);
@@ -450,7 +450,7 @@ final class Restart {
             }
         }
 
-        private void onAnswer(String address, Standing standing, @Nullable Descent descent) {
+        private void onAnswer(String address, Standing standing, @Nullable LogLineage descent) {
             int node = standing.node();
             Standing first = heard.get(node);
             if (first != null && first.boot() != standing.boot()) {

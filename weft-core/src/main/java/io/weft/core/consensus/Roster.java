@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param log the leader's, {@linkplain Summary#asRoster without a term}
  * @param descent that log's. It is null while the leader runs an earlier release
  */
-record Roster(Summary log, @Nullable Descent descent) {
-    static Roster of(Summary leaderLog, @Nullable Descent descent) {
+record Roster(Summary log, @Nullable LogLineage descent) {
+    static Roster of(Summary leaderLog, @Nullable LogLineage descent) {
         return new Roster(leaderLog.asRoster(), descent == null ? null : descent.at(leaderLog.asRoster()));
     }
 

@@ -3,7 +3,7 @@ package io.weft.core.consensus;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.Letter;
 import io.weft.core.consensus.Messages.Standing;
-import io.weft.core.timeline.Origin;
+import io.weft.core.history.Origin;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Routes;

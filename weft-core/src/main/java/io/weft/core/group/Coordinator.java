@@ -1,11 +1,11 @@
 package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.cluster.TransactionRequests.ApplyPending;
+import io.weft.core.context.ShardRouter;
+import io.weft.core.context.TransactionRequests.ApplyPending;
 import io.weft.core.root.Refusal;
-import io.weft.core.shard.Tenant;
-import io.weft.core.shard.Tenant.Owned;
+import io.weft.core.shard.ShardState;
+import io.weft.core.shard.ShardState.Owned;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  * Answers requests about groups in the shards. It checks each against the bucket's state and records the change, if
  * there is one. Every answer waits for the root, so a deposed shard assigns, confirms and renews nothing.
  */
-public final class Coordinator implements Tenant<GroupTable> {
+public final class Coordinator implements ShardState<GroupTable> {
     static final int MAX_MEMBERS = Slots.COUNT;
 
     /** A list of groups ends with the bucket that takes its names past this. */

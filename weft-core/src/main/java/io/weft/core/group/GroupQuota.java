@@ -2,7 +2,7 @@ package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.root.Refusal;
-import io.weft.core.shard.Tenant.Owned;
+import io.weft.core.shard.ShardState.Owned;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Creating;
 import io.weft.protocol.group.GroupMessages.Offset;

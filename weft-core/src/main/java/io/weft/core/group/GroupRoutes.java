@@ -2,10 +2,10 @@ package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.Authenticator;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.RequestLimiter;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.AskNeverRead;

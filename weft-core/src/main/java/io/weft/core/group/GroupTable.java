@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.KafkaGroups;
-import io.weft.core.shard.Tenant;
+import io.weft.core.shard.ShardState;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * The groups whose names hash to one bucket. A record is a version byte and a {@link Change} that the {@link Coordinator}
  * has already checked, so applying it cannot fail.
  */
-public final class GroupTable implements Tenant.State<GroupTable> {
+public final class GroupTable implements ShardState.State<GroupTable> {
     private static final int VERSION = 1;
 
     /** Of a checkpoint whose groups may have packed tables. */
@@ -414,7 +414,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     /** Drops members that have gone silent, and takes revoked slots from those that are slow to release them. */
     @Override
-    public void onTick(Tenant.Owned<GroupTable> bucket) {
+    public void onTick(ShardState.Owned<GroupTable> bucket) {
         List<Change> due = new ArrayList<>();
         withMembers.forEach((name, group) -> {
             boolean settled = group.roster.isSettled();

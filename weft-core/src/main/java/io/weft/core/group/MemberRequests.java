@@ -4,11 +4,11 @@ import static io.weft.core.group.Coordinator.existing;
 import static io.weft.core.group.Coordinator.existingOrNew;
 import static io.weft.core.group.Coordinator.record;
 
-import io.weft.core.cluster.TransactionRequests.ApplyPending;
+import io.weft.core.context.TransactionRequests.ApplyPending;
 import io.weft.core.group.Coordinator.CommitLimited;
 import io.weft.core.group.Coordinator.KeepLimited;
 import io.weft.core.root.Refusal;
-import io.weft.core.shard.Tenant.Owned;
+import io.weft.core.shard.ShardState.Owned;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;

@@ -2,9 +2,9 @@ package io.weft.core.group;
 
 import io.netty.buffer.ByteBufUtil;
 import io.weft.client.KafkaGroups;
-import io.weft.core.cluster.TransactionRequests.AskDecision;
+import io.weft.core.context.TransactionRequests.AskDecision;
 import io.weft.core.root.Refusal;
-import io.weft.core.shard.Tenant.Owned;
+import io.weft.core.shard.ShardState.Owned;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;

@@ -1,6 +1,6 @@
 package io.weft.core.lag;
 
-import io.weft.core.cluster.ShardRequests.ProducerBatches;
+import io.weft.core.context.ShardRequests.ProducerBatches;
 import io.weft.core.topicindex.TrimNotes.NoteCounts;
 import io.weft.core.topicindex.TrimNotes.Notes;
 import io.weft.core.topicindex.TrimNotes.Subject;

@@ -1,16 +1,16 @@
 package io.weft.core.lag;
 
 import io.weft.core.access.ReadableTopics;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.RequestLimiter;
 import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRouter;
+import io.weft.core.epochlog.LocalIndex;
 import io.weft.core.group.GroupRoutes;
 import io.weft.core.host.Host;
-import io.weft.core.index.LocalIndex;
 import io.weft.core.topicindex.Indexers;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.GroupState;

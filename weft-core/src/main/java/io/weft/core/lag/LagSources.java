@@ -1,7 +1,7 @@
 package io.weft.core.lag;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.topicindex.IndexPlan;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.topic.TopicFollower;

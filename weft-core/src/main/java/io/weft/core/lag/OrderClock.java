@@ -3,9 +3,9 @@ package io.weft.core.lag;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.archive.read.ArchiveServer;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.index.EpochTimes;
-import io.weft.core.index.LocalIndex;
+import io.weft.core.context.Cluster;
+import io.weft.core.epochlog.EpochTimes;
+import io.weft.core.epochlog.LocalIndex;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.net.Loop;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.weft.core.lag;
 
-import io.weft.core.cluster.ShardRequests.ListBatches;
-import io.weft.core.cluster.ShardRequests.ListedBatches;
+import io.weft.core.context.ShardRequests.ListBatches;
+import io.weft.core.context.ShardRequests.ListedBatches;
 import io.weft.core.group.Coordinator.ListBuckets;
 import io.weft.core.topicindex.TrimNotes.NoteCounts;
 import io.weft.core.view.ShardInfo;

@@ -1,6 +1,6 @@
 package io.weft.core.legacy;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.legacy.SummaryMessages.Partitioned;
 import io.weft.core.legacy.TallyMessages.AskStoredSummary;
 import io.weft.core.legacy.TallyMessages.StoredSummary;

@@ -2,7 +2,7 @@ package io.weft.core.legacy;
 
 import io.weft.core.catalog.LegacyRetention.Wait;
 import io.weft.core.catalog.Retention;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.legacy.TallyMessages.TrimAtEdges;

@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskRoom;

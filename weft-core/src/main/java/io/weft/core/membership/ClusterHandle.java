@@ -1,8 +1,8 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
+import io.weft.core.history.GrantedEnds;
 import io.weft.core.membership.PeerMessages.Leader;
-import io.weft.core.timeline.GrantedEnds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;

@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;

@@ -1,9 +1,9 @@
 package io.weft.core.membership;
 
 import io.netty.util.NetUtil;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;

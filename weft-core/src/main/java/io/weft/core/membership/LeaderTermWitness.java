@@ -1,10 +1,10 @@
 package io.weft.core.membership;
 
+import io.weft.core.history.LeaderTerms;
+import io.weft.core.history.LeaderTerms.Show;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Origin;
 import io.weft.core.membership.PeerMessages.Leader;
-import io.weft.core.timeline.LeaderTerms;
-import io.weft.core.timeline.LeaderTerms.Show;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Origin;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;

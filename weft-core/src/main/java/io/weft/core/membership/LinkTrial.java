@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.membership.PeerMessages.AskProcess;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.timeline.LeaderTerms;
+import io.weft.core.history.LeaderTerms;
 import io.weft.core.view.ViewChange;
 import io.weft.core.view.WholeView;
 import io.weft.protocol.wire.Added;

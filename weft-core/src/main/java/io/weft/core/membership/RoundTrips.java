@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
 import io.weft.core.view.Member;

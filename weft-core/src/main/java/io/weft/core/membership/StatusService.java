@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.RackRule;
+import io.weft.core.context.RackRule;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;

@@ -1,7 +1,7 @@
 package io.weft.core.membership;
 
-import io.weft.core.cluster.RackRule;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.RackRule;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;

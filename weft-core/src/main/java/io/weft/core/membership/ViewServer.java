@@ -1,10 +1,10 @@
 package io.weft.core.membership;
 
+import io.weft.core.history.LeaderTerms;
 import io.weft.core.membership.PeerMessages.FollowView;
 import io.weft.core.membership.PeerMessages.FollowViewFrom;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.membership.PeerMessages.ViewsDiffer;
-import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Tree;
 import io.weft.protocol.net.Routes;

@@ -1,6 +1,6 @@
 package io.weft.core.membership;
 
-import io.weft.core.timeline.Origin;
+import io.weft.core.history.Origin;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;

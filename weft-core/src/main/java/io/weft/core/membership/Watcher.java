@@ -1,8 +1,8 @@
 package io.weft.core.membership;
 
 import io.micrometer.core.instrument.Timer;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.membership.MemberMessages.Accuse;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;

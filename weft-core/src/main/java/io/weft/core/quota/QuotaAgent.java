@@ -1,7 +1,7 @@
 package io.weft.core.quota;
 
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.quota.ShareMessages.AskShares;
 import io.weft.core.quota.ShareMessages.Claim;

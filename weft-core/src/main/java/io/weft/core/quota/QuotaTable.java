@@ -4,9 +4,9 @@ import static io.weft.protocol.admin.QuotaMessages.EVERY_USER;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.access.UserTable;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.PendingChange;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.PendingChange;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Setting;
 import io.weft.core.quota.ShareMessages.AskShares;
 import io.weft.core.quota.ShareMessages.QuotasChanged;

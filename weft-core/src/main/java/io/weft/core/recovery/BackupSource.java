@@ -1,15 +1,15 @@
 package io.weft.core.recovery;
 
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Rollback;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;

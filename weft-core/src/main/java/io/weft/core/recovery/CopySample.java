@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.Fates;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Steps;
 import io.weft.core.host.StoredRecords;

@@ -1,6 +1,10 @@
 package io.weft.core.recovery;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Origin;
+import io.weft.core.history.Rollback;
+import io.weft.core.history.SkippedSegments;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
@@ -9,10 +13,6 @@ import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.store.DiskStore;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Origin;
-import io.weft.core.timeline.Rollback;
-import io.weft.core.timeline.SkippedSegments;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.time.Times;
 import java.io.IOException;

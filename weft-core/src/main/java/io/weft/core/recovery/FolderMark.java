@@ -1,7 +1,7 @@
 package io.weft.core.recovery;
 
+import io.weft.core.history.Origin;
 import io.weft.core.host.Disk;
-import io.weft.core.timeline.Origin;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;

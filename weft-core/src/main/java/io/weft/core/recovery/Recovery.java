@@ -1,19 +1,22 @@
 package io.weft.core.recovery;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
-import io.weft.core.archive.Mending;
+import io.weft.core.archive.ArchiveRepair;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
-import io.weft.core.cluster.Agent;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.context.Agent;
+import io.weft.core.epochlog.EpochLog;
+import io.weft.core.epochlog.EpochSalvage;
+import io.weft.core.epochlog.Substitutes;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Rollback;
+import io.weft.core.history.UnconfirmedLoss;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
-import io.weft.core.index.EpochLog;
-import io.weft.core.index.EpochSalvage;
-import io.weft.core.index.Substitutes;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -23,10 +26,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.LostCounts;
-import io.weft.core.shard.Tenant;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Rollback;
-import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.shard.ShardState;
 import io.weft.core.topicindex.IndexSalvage;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.ClusterView;
@@ -76,7 +76,7 @@ public final class Recovery implements RootPart {
     private final EpochLog log;
     private final TopicIndex index;
     private final ArchiveRegistry archive;
-    private final Tenant<?> tenant;
+    private final ShardState<?> tenant;
     private @Nullable Leadership leadership;
     private @Nullable Loop worker;
     private @Nullable Job job;
@@ -103,7 +103,7 @@ public final class Recovery implements RootPart {
             GiveUp giveUp,
             @Nullable CountsSetBack counts,
             long firstLost,
-            Mending.@Nullable Mend archive,
+            ArchiveRepair.@Nullable Mend archive,
             IndexSalvage.Mend index,
             LostCounts lostCounts,
             Substitutes substitutes)
@@ -130,7 +130,7 @@ public final class Recovery implements RootPart {
             EpochLog log,
             TopicIndex index,
             ArchiveRegistry archive,
-            Tenant<?> tenant) {
+            ShardState<?> tenant) {
         this.host = host;
         this.agent = agent;
         this.root = root;
@@ -270,7 +270,7 @@ public final class Recovery implements RootPart {
             GiveUp command,
             @Nullable CountsSetBack counts,
             long firstLost,
-            Mending.@Nullable Mend mend,
+            ArchiveRepair.@Nullable Mend mend,
             IndexSalvage.@Nullable Mend samples,
             @Nullable Substitutes substitutes) {
         boolean bearsOnArchive = counts != null

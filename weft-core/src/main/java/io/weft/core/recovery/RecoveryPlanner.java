@@ -5,26 +5,26 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.core.archive.ArchiveRepair;
 import io.weft.core.archive.ArchiveSalvage;
-import io.weft.core.archive.Mending;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.SurvivingCopies;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.SliceEntries;
+import io.weft.core.epochlog.EpochSalvage;
+import io.weft.core.epochlog.Substitutes;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.UnconfirmedLoss;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
-import io.weft.core.index.EpochSalvage;
-import io.weft.core.index.Substitutes;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.BucketSalvage;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.LostCounts;
-import io.weft.core.shard.Tenant;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.shard.ShardState;
 import io.weft.core.topicindex.IndexSalvage;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
@@ -65,7 +65,7 @@ final class RecoveryPlanner {
 
     private final Host host;
     private final Cluster cluster;
-    private final Tenant<?> tenant;
+    private final ShardState<?> tenant;
     private final Taken root;
     private final GivenUp earlier;
     private final SurvivingCopies surviving;
@@ -78,7 +78,7 @@ final class RecoveryPlanner {
     private @Nullable CountsSetBack counts;
     private LostCounts lostCounts = LostCounts.NONE;
     private @Nullable ArchivePlan archivePlan;
-    private Mending.@Nullable Mend mend;
+    private ArchiveRepair.@Nullable Mend mend;
     private List<PositionRange> refills = List.of();
     private List<String> abortedTransactions = List.of();
     private long lostMessages;
@@ -97,7 +97,7 @@ final class RecoveryPlanner {
             ArchiveSalvage.@Nullable Taken archive,
             boolean hasPins) {}
 
-    RecoveryPlanner(Host host, Cluster cluster, Tenant<?> tenant, Taken root) {
+    RecoveryPlanner(Host host, Cluster cluster, ShardState<?> tenant, Taken root) {
         this.host = host;
         this.cluster = cluster;
         this.tenant = tenant;
@@ -214,7 +214,7 @@ final class RecoveryPlanner {
     }
 
     /** After {@link #plan}, on the root's loop: whether some of those may have been copied since. */
-    boolean isRefilled(Mending mending) {
+    boolean isRefilled(ArchiveRepair mending) {
         return mend != null && !refills.isEmpty() && !mending.isCurrent(mend);
     }
 

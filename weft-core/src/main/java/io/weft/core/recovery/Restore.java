@@ -1,6 +1,7 @@
 package io.weft.core.recovery;
 
 import io.weft.core.consensus.RestoredLog;
+import io.weft.core.history.Origin;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -9,7 +10,6 @@ import io.weft.core.host.Settings;
 import io.weft.core.replica.SegmentImport;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootMachine;
-import io.weft.core.timeline.Origin;
 import io.weft.core.view.Faults;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;

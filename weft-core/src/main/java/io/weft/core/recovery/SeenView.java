@@ -1,13 +1,13 @@
 package io.weft.core.recovery;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
+import io.weft.core.history.LeaderTerms;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.NotedChange;
+import io.weft.core.history.NotedEpoch;
+import io.weft.core.history.Rollback;
 import io.weft.core.host.Disk;
 import io.weft.core.store.DiskLoops;
-import io.weft.core.timeline.LeaderTerms;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.NotedChange;
-import io.weft.core.timeline.NotedEpoch;
-import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.History;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.weft.core.relay;
 
 import io.micrometer.core.instrument.Counter;
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;

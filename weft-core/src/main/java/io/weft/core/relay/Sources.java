@@ -9,7 +9,7 @@ import io.weft.client.read.Pull;
 import io.weft.client.read.ReadChunk;
 import io.weft.client.read.ReadContext;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;

@@ -1,6 +1,6 @@
 package io.weft.core.repair;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.store.DiskSet;
 import io.weft.protocol.time.Times;

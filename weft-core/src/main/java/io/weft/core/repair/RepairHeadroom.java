@@ -1,8 +1,8 @@
 package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.CountCopies;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;

@@ -1,7 +1,7 @@
 package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.ReportRoom;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;

@@ -1,6 +1,6 @@
 package io.weft.core.repair;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
 import io.weft.core.view.ClusterView;

@@ -2,7 +2,7 @@ package io.weft.core.replica;
 
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;

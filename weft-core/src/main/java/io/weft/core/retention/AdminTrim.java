@@ -1,7 +1,7 @@
 package io.weft.core.retention;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.PendingChange;
+import io.weft.core.api.PendingChange;
+import io.weft.core.context.Cluster;
 import io.weft.core.retention.Trims.RequestForcedTrim;
 import io.weft.core.retention.Trims.WithdrawTrim;
 import io.weft.core.retention.Trims.Withdrawn;

@@ -1,10 +1,10 @@
 package io.weft.core.retention;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.context.Cluster;
 import io.weft.core.lag.LagService;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;

@@ -1,9 +1,9 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.front.AdminChanges.AskRevision;
-import io.weft.core.front.AdminChanges.Revision;
-import io.weft.core.timeline.NotedChange;
+import io.weft.core.api.AdminChanges.AskRevision;
+import io.weft.core.api.AdminChanges.Revision;
+import io.weft.core.history.NotedChange;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;

@@ -1,6 +1,6 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.StoreSettings;

@@ -2,11 +2,11 @@ package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Origin;
+import io.weft.core.history.Rollback;
+import io.weft.core.history.SkippedSegments;
 import io.weft.core.membership.MemberMessages.AcceptRollback;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Origin;
-import io.weft.core.timeline.Rollback;
-import io.weft.core.timeline.SkippedSegments;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.History;

@@ -1,6 +1,6 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.Member;

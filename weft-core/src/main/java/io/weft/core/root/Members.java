@@ -1,17 +1,17 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.RackRule;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.RackRule;
+import io.weft.core.context.ReplicaPlacement;
+import io.weft.core.history.LeaderTerms;
+import io.weft.core.history.Rollback;
+import io.weft.core.history.TermStart;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.membership.MemberMessages.Depart;
 import io.weft.core.membership.MemberMessages.DrainBeside;
 import io.weft.core.membership.MemberMessages.Join;
 import io.weft.core.membership.MemberMessages.Joined;
-import io.weft.core.timeline.LeaderTerms;
-import io.weft.core.timeline.Rollback;
-import io.weft.core.timeline.TermStart;
 import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Faults;

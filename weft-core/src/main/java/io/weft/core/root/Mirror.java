@@ -3,7 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.core.timeline.Lineage;
+import io.weft.core.history.Lineage;
 import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Sized;

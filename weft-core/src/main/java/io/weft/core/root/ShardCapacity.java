@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.FewestDescriptors;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.context.FewestDescriptors;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 

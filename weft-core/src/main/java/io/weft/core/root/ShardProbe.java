@@ -1,6 +1,6 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;

@@ -1,9 +1,9 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.ConfirmShard;
-import io.weft.core.cluster.FewestDescriptors;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.context.ConfirmShard;
+import io.weft.core.context.FewestDescriptors;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;

@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
 import io.micrometer.core.instrument.Counter;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.Pinger;

@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ProgressJudge;
-import io.weft.core.cluster.ProgressJudge.Progress;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.context.ProgressJudge;
+import io.weft.core.context.ProgressJudge.Progress;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.time.Times;

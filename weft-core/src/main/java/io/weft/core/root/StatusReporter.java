@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.RackRule;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.context.RackRule;
+import io.weft.core.diagnosis.SlowStages;
+import io.weft.core.diagnosis.StageReporter.ReportStages;
 import io.weft.core.membership.StatusViews;
-import io.weft.core.stage.SlowStages;
-import io.weft.core.stage.StageReporter.ReportStages;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.CutOffListeners;

@@ -1,16 +1,16 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.context.ClusterSettings;
+import io.weft.core.history.LeaderTerms;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Origin;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.membership.Pinger;
-import io.weft.core.timeline.LeaderTerms;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Origin;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
+import io.weft.core.history.Origin;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
-import io.weft.core.timeline.Origin;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Endpoint;

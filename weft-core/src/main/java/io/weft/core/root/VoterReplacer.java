@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.Absences;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.context.Absences;
+import io.weft.core.history.Rollback;
 import io.weft.core.host.NodeSettings.Role;
-import io.weft.core.timeline.Rollback;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;

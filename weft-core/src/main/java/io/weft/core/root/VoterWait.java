@@ -1,12 +1,12 @@
 package io.weft.core.root;
 
+import io.weft.core.api.ColdStarts;
+import io.weft.core.api.ColdStarts.AskWait;
+import io.weft.core.api.ColdStarts.EndWaits;
+import io.weft.core.api.ColdStarts.SkipVoters;
+import io.weft.core.api.ColdStarts.Skipped;
+import io.weft.core.api.ColdStarts.Wait;
 import io.weft.core.consensus.Consensus;
-import io.weft.core.front.ColdStarts;
-import io.weft.core.front.ColdStarts.AskWait;
-import io.weft.core.front.ColdStarts.EndWaits;
-import io.weft.core.front.ColdStarts.SkipVoters;
-import io.weft.core.front.ColdStarts.Skipped;
-import io.weft.core.front.ColdStarts.Wait;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;

@@ -1,11 +1,11 @@
 package io.weft.core.settings;
 
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.PendingChange;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.PendingChange;
+import io.weft.core.api.RequestLimiter;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;

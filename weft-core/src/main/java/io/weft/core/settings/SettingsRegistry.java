@@ -1,7 +1,7 @@
 package io.weft.core.settings;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;

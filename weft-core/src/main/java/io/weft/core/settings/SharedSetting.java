@@ -1,7 +1,7 @@
 package io.weft.core.settings;
 
 import io.weft.core.broker.BrokerSettings;
-import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.context.ClusterSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;

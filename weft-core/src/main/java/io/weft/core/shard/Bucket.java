@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.ShardRequests.ProducerBatches;
+import io.weft.core.context.ShardRequests.ProducerBatches;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
@@ -41,12 +41,12 @@ final class Bucket {
     final TransactorTable transactors;
 
     private final Publishers publishers;
-    private final Tenant<?> tenant;
+    private final ShardState<?> tenant;
     private final NameHistory history = new NameHistory();
     private final Map<String, Name> names = new LinkedHashMap<>();
     private final Int2ObjectMap<Name> namesBySlot = new Int2ObjectOpenHashMap<>(0);
     private final Int2ObjectMap<Change.Charged> chargesBySlot = new Int2ObjectLinkedOpenHashMap<>(0);
-    private Tenant.@Nullable State<?> tenantState;
+    private ShardState.@Nullable State<?> tenantState;
     private int kafkaNames;
 
     /**
@@ -63,7 +63,7 @@ final class Bucket {
         }
     }
 
-    Bucket(int number, Publishers publishers, Tenant<?> tenant) {
+    Bucket(int number, Publishers publishers, ShardState<?> tenant) {
         this.number = number;
         this.publishers = publishers;
         this.tenant = tenant;
@@ -183,7 +183,7 @@ final class Bucket {
         return tenantState != null;
     }
 
-    Tenant.State<?> tenantState() {
+    ShardState.State<?> tenantState() {
         if (tenantState == null) {
             tenantState = tenant.newState();
         }

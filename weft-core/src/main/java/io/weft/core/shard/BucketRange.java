@@ -11,7 +11,7 @@ final class BucketRange {
     private final Bucket[] buckets;
 
     /** A range of empty buckets. */
-    BucketRange(int first, int end, Tenant<?> tenant) {
+    BucketRange(int first, int end, ShardState<?> tenant) {
         this.publishers = new Publishers(first, end);
         this.first = first;
         this.buckets = new Bucket[end - first];

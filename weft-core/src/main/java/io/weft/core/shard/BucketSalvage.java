@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.SurvivingCopies;
-import io.weft.core.cluster.ShardRequests.BucketCopy;
+import io.weft.core.context.ShardRequests.BucketCopy;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.SliceEntries;
+import io.weft.core.epochlog.EpochSalvage;
 import io.weft.core.host.Steps;
-import io.weft.core.index.EpochSalvage;
 import io.weft.core.membership.MemberMessages.AskHealth;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.Checkpoints.Checkpoint;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class BucketSalvage {
     private final SurvivingCopies surviving;
     private final Loop loop;
-    private final Tenant<?> tenant;
+    private final ShardState<?> tenant;
     private final BucketRange buckets;
     private final RowPrefetcher prefetcher;
     private final Checkpoints.Latest latest;
@@ -78,7 +78,7 @@ public final class BucketSalvage {
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
 
     /** {@code hasPins} says whether any transaction has batches. */
-    public BucketSalvage(SurvivingCopies surviving, Tenant<?> tenant, Checkpoints.Latest latest, boolean hasPins) {
+    public BucketSalvage(SurvivingCopies surviving, ShardState<?> tenant, Checkpoints.Latest latest, boolean hasPins) {
         this.hasPins = hasPins;
         this.surviving = surviving;
         this.loop = surviving.cluster().loop();

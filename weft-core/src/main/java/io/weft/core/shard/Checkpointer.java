@@ -1,8 +1,8 @@
 package io.weft.core.shard;
 
 import io.weft.core.epoch.Propose;
+import io.weft.core.history.Lineage;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.timeline.Lineage;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Loop;

@@ -7,7 +7,7 @@ import io.weft.protocol.wire.Request;
 import java.util.function.Consumer;
 
 /** A bucket of a read-only cluster, as a {@link Follower} has it. It answers questions at once, and records nothing. */
-record FollowedBucket<S extends Tenant.State<S>>(Loop loop, Bucket bucket) implements Tenant.Owned<S> {
+record FollowedBucket<S extends ShardState.State<S>>(Loop loop, Bucket bucket) implements ShardState.Owned<S> {
     @Override
     @SuppressWarnings("unchecked")
     public S state() {

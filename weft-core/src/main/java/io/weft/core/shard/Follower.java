@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.Granted;

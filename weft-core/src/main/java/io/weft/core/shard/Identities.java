@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.TransactionRequests.OpenAs;
+import io.weft.core.context.TransactionRequests.OpenAs;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.transaction.AbortCause;

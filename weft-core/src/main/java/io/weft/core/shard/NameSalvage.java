@@ -3,7 +3,7 @@ package io.weft.core.shard;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.SliceEntries;
-import io.weft.core.index.EpochSalvage;
+import io.weft.core.epochlog.EpochSalvage;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ConfirmShard;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ConfirmShard;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.time.Times;

@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;

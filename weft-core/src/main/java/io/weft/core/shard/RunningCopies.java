@@ -2,10 +2,10 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.core.cluster.ShardRequests.BucketCopy;
-import io.weft.core.cluster.ShardRequests.CopyBucket;
-import io.weft.core.cluster.ShardRequests.CopyOwnedBucket;
-import io.weft.core.cluster.ShardRequests.OwnedCopy;
+import io.weft.core.context.ShardRequests.BucketCopy;
+import io.weft.core.context.ShardRequests.CopyBucket;
+import io.weft.core.context.ShardRequests.CopyOwnedBucket;
+import io.weft.core.context.ShardRequests.OwnedCopy;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
 import io.weft.core.view.ClusterView;

@@ -1,10 +1,10 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.ShardRequests;
-import io.weft.core.cluster.ShardRouter;
+import io.weft.core.context.Agent;
+import io.weft.core.context.SettingsInForce;
+import io.weft.core.context.ShardRequests;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <S> the tenant's state
  */
-public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S> {
+public final class Sequencer<S extends ShardState.State<S>> implements ShardState.Lane<S> {
     private final Loop loop;
     private final Descriptor stray = new Descriptor();
     private final SessionNumbers brokers = new SessionNumbers();
@@ -51,8 +51,8 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     /** Starts the role's loops and serves their services. Shards start once the node has joined. */
-    public static <S extends Tenant.State<S>> void start(
-            Host host, Agent agent, EpochSource epochs, Tenant<S> tenant, @Nullable LocalRoot root) {
+    public static <S extends ShardState.State<S>> void start(
+            Host host, Agent agent, EpochSource epochs, ShardState<S> tenant, @Nullable LocalRoot root) {
         ShardSettings settings = ShardSettings.of(host.settings());
         ShardMetrics metrics = ShardMetrics.in(host.metrics());
         KeyLoader keyLoader = new KeyLoader(host);
@@ -97,7 +97,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     @Override
-    public Tenant.@Nullable Owned<S> bucket(int bucket) {
+    public ShardState.@Nullable Owned<S> bucket(int bucket) {
         Shard shard = ownerOf(bucket);
         if (shard == null) {
             Bucket followed = placements == null ? null : placements.followed(bucket);
@@ -112,10 +112,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     @Override
-    public @Nullable List<Tenant.Owned<S>> bucketsOf(int id) {
+    public @Nullable List<ShardState.Owned<S>> bucketsOf(int id) {
         for (Shard shard : placements == null ? List.<Shard>of() : placements.shards()) {
             if (shard.info.id() == id && !shard.isFull()) {
-                List<Tenant.Owned<S>> found = new ArrayList<>();
+                List<ShardState.Owned<S>> found = new ArrayList<>();
                 for (int bucket = shard.buckets.first(); bucket < shard.buckets.end(); bucket++) {
                     // There is always one, for the reply to go through.
                     if (found.isEmpty() || shard.buckets.get(bucket).hasTenantState()) {

@@ -1,11 +1,11 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
+import io.weft.core.history.Lineage;
 import io.weft.core.host.Host;
-import io.weft.core.timeline.Lineage;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
@@ -17,7 +17,7 @@ record SequencerContext(
         Host host,
         Cluster cluster,
         EpochSource epochs,
-        Tenant<?> tenant,
+        ShardState<?> tenant,
         Supplier<ShardSettings> settingsInForce,
         ShardMetrics metrics,
         SessionNumbers brokers,

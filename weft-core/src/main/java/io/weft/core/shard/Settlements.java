@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.TransactionRequests;
+import io.weft.core.context.TransactionRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
 import io.weft.protocol.wire.Failure;

@@ -3,8 +3,8 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.ShardRequests.BucketCopy;
-import io.weft.core.cluster.ShardRequests.OwnedCopy;
+import io.weft.core.context.ShardRequests.BucketCopy;
+import io.weft.core.context.ShardRequests.OwnedCopy;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -105,7 +105,7 @@ final class Shard {
         return new OwnedCopy(info.generation(), BucketCopy.NONE, ByteBufUtil.getBytes(tenant));
     }
 
-    <S extends Tenant.State<S>> Tenant.Owned<S> owned(int bucket) {
+    <S extends ShardState.State<S>> ShardState.Owned<S> owned(int bucket) {
         return new OwnedBucket<>(bucket);
     }
 
@@ -133,11 +133,11 @@ final class Shard {
         }
     }
 
-    private <S extends Tenant.State<S>> void tick(Tenant.State<S> state, int bucket) {
+    private <S extends ShardState.State<S>> void tick(ShardState.State<S> state, int bucket) {
         state.onTick(owned(bucket));
     }
 
-    private final class OwnedBucket<S extends Tenant.State<S>> implements Tenant.Owned<S> {
+    private final class OwnedBucket<S extends ShardState.State<S>> implements ShardState.Owned<S> {
         private final int bucket;
 
         OwnedBucket(int bucket) {

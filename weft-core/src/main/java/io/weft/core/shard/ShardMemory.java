@@ -88,7 +88,7 @@ final class ShardMemory {
     /** A group lies in one bucket, so a narrow shard may pass its quota while little of the node's share is in use. */
     boolean hasRoomForGroups(int bytes, int percent, long user) {
         long owned = user == 0 ? 0 : groupBytes(state -> state.memoryBytesOf(user));
-        long inShard = groupBytes(Tenant.State::memoryBytes);
+        long inShard = groupBytes(ShardState.State::memoryBytes);
         return fits(groups, new Reserve.Claim(user != 0, owned, bytes), inShard, countedGroupBytes, percent);
     }
 
@@ -139,7 +139,7 @@ final class ShardMemory {
                 rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES,
                 earlier * OUTCOME_BYTES,
                 (long) held * HOLD_BYTES,
-                groupBytes(Tenant.State::memoryBytes));
+                groupBytes(ShardState.State::memoryBytes));
     }
 
     void release() {
@@ -160,7 +160,7 @@ final class ShardMemory {
         countedGroupBytes = groupBytes;
     }
 
-    private long groupBytes(ToIntFunction<Tenant.State<?>> measure) {
+    private long groupBytes(ToIntFunction<ShardState.State<?>> measure) {
         long bytes = 0;
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
             bytes += buckets.get(bucket).hasTenantState()

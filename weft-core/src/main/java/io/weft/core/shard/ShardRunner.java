@@ -2,7 +2,7 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.core.root.AskWarm;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.GatheredShards;

@@ -1,14 +1,14 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.cluster.TransactionRequests.AskDecision;
-import io.weft.core.cluster.TransactionRequests.AwaitTransactions;
-import io.weft.core.cluster.TransactionRequests.EndAs;
-import io.weft.core.cluster.TransactionRequests.OpenAs;
-import io.weft.core.cluster.TransactionRequests.TransactionStatus;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.RequestLimiter;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRouter;
+import io.weft.core.context.TransactionRequests.AskDecision;
+import io.weft.core.context.TransactionRequests.AwaitTransactions;
+import io.weft.core.context.TransactionRequests.EndAs;
+import io.weft.core.context.TransactionRequests.OpenAs;
+import io.weft.core.context.TransactionRequests.TransactionStatus;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;

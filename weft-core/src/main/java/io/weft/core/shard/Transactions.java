@@ -1,10 +1,10 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.TransactionRequests.AskDecision;
-import io.weft.core.cluster.TransactionRequests.AwaitTransactions;
-import io.weft.core.cluster.TransactionRequests.EndAs;
-import io.weft.core.cluster.TransactionRequests.OpenAs;
-import io.weft.core.cluster.TransactionRequests.TransactionStatus;
+import io.weft.core.context.TransactionRequests.AskDecision;
+import io.weft.core.context.TransactionRequests.AwaitTransactions;
+import io.weft.core.context.TransactionRequests.EndAs;
+import io.weft.core.context.TransactionRequests.OpenAs;
+import io.weft.core.context.TransactionRequests.TransactionStatus;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.time.Times;

@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.TransactionRequests;
+import io.weft.core.context.TransactionRequests;
 import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;

@@ -1,7 +1,7 @@
 package io.weft.core.standby;
 
 import io.weft.core.catalog.MirroredSegments.Row;
-import io.weft.core.timeline.Lineage;
+import io.weft.core.history.Lineage;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.History;

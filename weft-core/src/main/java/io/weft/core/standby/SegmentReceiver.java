@@ -2,7 +2,7 @@ package io.weft.core.standby;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
 import io.weft.core.repair.Repairer;

@@ -1,14 +1,14 @@
 package io.weft.core.standby;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ClusterSettings;
 import io.weft.core.epoch.Proposal;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.epochlog.EpochLog;
 import io.weft.core.host.Host;
-import io.weft.core.index.EpochLog;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Mirror;
 import io.weft.core.root.Requests;

@@ -3,7 +3,7 @@ package io.weft.core.topic;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.legacy.SummaryTable;
 import io.weft.core.root.RootState;
 import io.weft.core.view.Upgrade;

@@ -2,7 +2,7 @@ package io.weft.core.topic;
 
 import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
 
-import io.weft.core.cluster.ShardRouter;
+import io.weft.core.context.ShardRouter;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;

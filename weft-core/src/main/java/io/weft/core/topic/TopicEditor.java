@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.weft.client.KafkaGroups;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;

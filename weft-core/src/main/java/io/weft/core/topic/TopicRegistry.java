@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;

@@ -4,7 +4,7 @@ import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;

@@ -2,15 +2,15 @@ package io.weft.core.topic;
 
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.api.PendingChange;
+import io.weft.core.api.RequestLimiter;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.PendingChange;
-import io.weft.core.front.RequestLimiter;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.SettingsInForce;
+import io.weft.core.context.ShardRouter;
 import io.weft.core.host.Settings;
 import io.weft.core.legacy.EarlierFloors;
 import io.weft.core.settings.KafkaSettings;

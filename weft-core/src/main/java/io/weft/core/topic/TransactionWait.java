@@ -1,6 +1,6 @@
 package io.weft.core.topic;
 
-import io.weft.core.cluster.TransactionRequests.AwaitTransactions;
+import io.weft.core.context.TransactionRequests.AwaitTransactions;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.view.GatheredShards;

@@ -3,7 +3,7 @@ package io.weft.core.topicindex;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.core.view.ArchiveBounds;

@@ -1,13 +1,13 @@
 package io.weft.core.topicindex;
 
 import io.micrometer.core.instrument.Counter;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
+import io.weft.core.epochlog.Digest;
+import io.weft.core.epochlog.DigestFeed;
+import io.weft.core.epochlog.DigestFeeds;
+import io.weft.core.epochlog.LocalIndex;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
-import io.weft.core.index.Digest;
-import io.weft.core.index.DigestFeed;
-import io.weft.core.index.DigestFeeds;
-import io.weft.core.index.LocalIndex;
 import io.weft.core.topic.TopicRegistry.ReviveTopic;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.Progress;

@@ -1,7 +1,7 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.api.FrontRoutes;
+import io.weft.core.context.Cluster;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.topicindex.AskIndexers;

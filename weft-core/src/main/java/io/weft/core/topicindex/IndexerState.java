@@ -1,6 +1,6 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.index.ListedTopics;
+import io.weft.core.epochlog.ListedTopics;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.RecordSamples;

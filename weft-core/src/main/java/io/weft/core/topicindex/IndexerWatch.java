@@ -1,6 +1,6 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.cluster.ProgressJudge;
+import io.weft.core.context.ProgressJudge;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;

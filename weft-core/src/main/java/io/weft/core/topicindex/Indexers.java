@@ -1,12 +1,12 @@
 package io.weft.core.topicindex;
 
 import io.micrometer.core.instrument.Gauge;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
+import io.weft.core.epochlog.LocalIndex;
+import io.weft.core.history.Lineage;
 import io.weft.core.host.Host;
 import io.weft.core.host.Setting;
-import io.weft.core.index.LocalIndex;
-import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.IndexMessages.AskProgress;
 import io.weft.core.topicindex.IndexMessages.CheckStoring;

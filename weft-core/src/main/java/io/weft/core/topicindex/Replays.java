@@ -1,10 +1,10 @@
 package io.weft.core.topicindex;
 
 import io.micrometer.core.instrument.Counter;
+import io.weft.core.epochlog.Digest;
+import io.weft.core.epochlog.DigestFeed;
+import io.weft.core.epochlog.DigestFeeds;
 import io.weft.core.host.Steps;
-import io.weft.core.index.Digest;
-import io.weft.core.index.DigestFeed;
-import io.weft.core.index.DigestFeeds;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.DigestHeader;

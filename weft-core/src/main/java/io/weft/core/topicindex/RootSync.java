@@ -2,7 +2,7 @@ package io.weft.core.topicindex;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.IndexMessages.AskIndex;
 import io.weft.core.topicindex.IndexMessages.IndexState;

@@ -1,6 +1,6 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.index.Digest;
+import io.weft.core.epochlog.Digest;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.topic.Topic;

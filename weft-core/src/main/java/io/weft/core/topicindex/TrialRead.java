@@ -1,9 +1,9 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.index.DigestFeed;
-import io.weft.core.index.DigestFeeds;
-import io.weft.core.index.ListedTopics;
-import io.weft.core.index.LocalIndex;
+import io.weft.core.epochlog.DigestFeed;
+import io.weft.core.epochlog.DigestFeeds;
+import io.weft.core.epochlog.ListedTopics;
+import io.weft.core.epochlog.LocalIndex;
 import io.weft.core.topicindex.IndexMessages.TryReading;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

@@ -1,9 +1,9 @@
 package io.weft.core.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.RackRule;
-import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.RackRule;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;

@@ -1,6 +1,6 @@
 package io.weft.core.writer;
 
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreSettings;

@@ -3,7 +3,7 @@ package io.weft.core.writer;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;

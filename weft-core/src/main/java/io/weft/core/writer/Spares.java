@@ -2,7 +2,7 @@ package io.weft.core.writer;
 
 import io.weft.core.catalog.CatalogMessages.RegisterSegment;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;

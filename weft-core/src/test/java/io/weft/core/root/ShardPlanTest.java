@@ -2,7 +2,7 @@ package io.weft.core.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.context.ClusterSettings;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.admin.AdminMessages.Drain;

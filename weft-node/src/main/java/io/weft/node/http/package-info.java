@@ -1,2 +1,2 @@
-/** Metrics, probes and the web page. */
+/** The HTTP server: publishing, reading, groups and the files of the web page. */
 package io.weft.node.http;

@@ -17,7 +17,7 @@ import io.weft.client.Lag;
 import io.weft.client.Trouble;
 import io.weft.client.WeftException;
 import io.weft.core.Node;
-import io.weft.core.front.FrontRoutes;
+import io.weft.core.api.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.membership.Health;

@@ -10,7 +10,7 @@ import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.index.ListedTopics;
+import io.weft.core.epochlog.ListedTopics;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.FrameType;

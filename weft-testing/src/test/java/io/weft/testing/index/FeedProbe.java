@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
 import io.weft.client.Reader;
-import io.weft.core.index.Digest;
-import io.weft.core.index.DigestFeed;
-import io.weft.core.index.DigestFeeds;
-import io.weft.core.index.IndexServer;
-import io.weft.core.index.ListedTopics;
-import io.weft.core.index.LocalIndex;
+import io.weft.core.epochlog.Digest;
+import io.weft.core.epochlog.DigestFeed;
+import io.weft.core.epochlog.DigestFeeds;
+import io.weft.core.epochlog.IndexServer;
+import io.weft.core.epochlog.ListedTopics;
+import io.weft.core.epochlog.LocalIndex;
 import io.weft.core.membership.NodeAgent;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.index.DigestHeader;

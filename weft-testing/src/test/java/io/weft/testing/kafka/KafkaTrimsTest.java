@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
-import io.weft.core.cluster.ShardRequests.ListBatches;
+import io.weft.core.context.ShardRequests.ListBatches;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Internals;
 import io.weft.client.Weft;
-import io.weft.core.timeline.Lineage;
-import io.weft.core.timeline.Lineage.Ancestor;
+import io.weft.core.history.Lineage;
+import io.weft.core.history.Lineage.Ancestor;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.ChunkedRecords;

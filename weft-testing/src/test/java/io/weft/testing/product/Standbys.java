@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
-import io.weft.core.timeline.Lineage;
+import io.weft.core.history.Lineage;
 import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.memory.MemoryUse;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.ShardRequests.ListBatches;
+import io.weft.core.context.ShardRequests.ListBatches;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;

@@ -1,8 +1,8 @@
 package io.weft.testing.root;
 
-import io.weft.core.cluster.Cluster;
+import io.weft.core.api.Front;
 import io.weft.core.consensus.RaftConsensus;
-import io.weft.core.front.Front;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;

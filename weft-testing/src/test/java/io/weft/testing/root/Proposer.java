@@ -1,8 +1,8 @@
 package io.weft.testing.root;
 
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRequests;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.Host;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.SegmentFiles;

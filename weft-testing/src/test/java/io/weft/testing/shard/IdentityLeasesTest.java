@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.testing.cluster.SimCluster;

@@ -8,7 +8,7 @@ import static io.weft.testing.shard.ShardRig.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;

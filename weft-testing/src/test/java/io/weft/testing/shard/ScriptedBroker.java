@@ -3,7 +3,7 @@ package io.weft.testing.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.shard.Descriptors;

@@ -1,13 +1,13 @@
 package io.weft.testing.shard;
 
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.Cluster;
+import io.weft.core.context.ShardRequests;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.SliceEntries;
+import io.weft.core.epochlog.IndexServer;
 import io.weft.core.host.Settings;
-import io.weft.core.index.IndexServer;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.view.ClusterView;

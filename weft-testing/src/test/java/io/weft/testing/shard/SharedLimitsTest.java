@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Groups;
 import io.weft.client.Internals;
 import io.weft.client.TopicAdmin;
-import io.weft.core.cluster.ShardRequests;
+import io.weft.core.context.ShardRequests;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.OpenPublisher;

@@ -3,7 +3,7 @@ package io.weft.testing.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
-import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.context.SettingsInForce;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.weft.core.Store;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Agent;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.replica.Pusher;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.Manifest;
-import io.weft.core.cluster.Cluster;
+import io.weft.core.context.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.TopicFollower;

@@ -1,0 +1,2 @@
+/** The service that clients and operators call first, on any node. */
+package io.weft.core.api;

@@ -1,0 +1,2 @@
+/** The epoch log, and the index servers that pass it on to readers. */
+package io.weft.core.epochlog;

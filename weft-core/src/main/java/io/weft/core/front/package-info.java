@@ -1,2 +1,0 @@
-/** The service that clients and operators call first, on any node. */
-package io.weft.core.front;

@@ -1,2 +1,0 @@
-/** The epoch log, and the index servers that pass it on to readers. */
-package io.weft.core.index;

@@ -1,2 +1,0 @@
-/** Tells operators which node is slow, and in which stage. Nothing in the cluster acts on it. */
-package io.weft.core.stage;

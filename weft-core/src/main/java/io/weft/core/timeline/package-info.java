@@ -1,2 +1,0 @@
-/** Which run of positions a stored state belongs to, and the facts that show a rollback. */
-package io.weft.core.timeline;
