@@ -124,3 +124,13 @@ One run each at 163d31099, with 250,000/s. That is 29% of all links, and about h
 
 Before the faults, 2.08 bytes crossed zones for each one published, where 0.5 had 2.58. Nothing crossed to readers.
 Readers' second in the first row fits [what the simulator showed](failover-phases.md): a reader tries two index servers of the lost zone in a row. Neither long stall was traced here.
+
+## Seventh question
+
+Written before the run. Do 1,000 machines form within 60 s, does each broker carry 80% of what it does among 48, and does a lost rack or leader cost under 1 s?
+1,000 processes on one machine starve each other, and the simulator has no sockets or compilers. Brokers get one core each, which is the least that can be had. The 48 go first, on a cluster of their own, which also tries the scripts.
+
+## Eighth question
+
+Written before the run. Does Kestrel's full size hold its bounds in every minute of ten, with failures and a slow disk, now that crowds stay at their heads? The fourth question's run had two minutes and no slow disk.
+Each client now joins its members' pieces of a batch with `weft check --condense` before it hands its history in, so that ten minutes can be checked together.

@@ -246,5 +246,11 @@ class Client(Machine):
             self.watch(number, start)
             self.link.hand_in(f"result-{number}", json.loads(bench.stdout.readline() or "null"))
             history = self.folder / ("history" if len(self.plan.steps) == 1 else f"history.{number}")
-            self.link.hand_in_bytes(f"history-{number}", history.read_bytes() if history.exists() else b"")
+            self.link.hand_in_bytes(f"history-{number}", self.condensed(history) if history.exists() else b"")
         self.link.wait_for("end")
+
+    def condensed(self, history):
+        if self.plan.members:
+            whole, history = history, history.with_name(f"{history.name}.condensed")
+            subprocess.run([cluster.WEFT, "check", "--condense", history, whole], check=True)
+        return history.read_bytes()

@@ -1,5 +1,7 @@
 package io.weft.check;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedWriter;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,8 +32,22 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--print", description = "Print the events, one a line, and do not check them.")
     private boolean print;
 
+    @Option(
+            names = "--condense",
+            paramLabel = "FILE",
+            description = "Write a new, shorter history that breaks the same promises, and do not check it.")
+    private @Nullable Path condensed;
+
     @Override
     public Integer call() throws IOException {
+        if (condensed != null) {
+            try (HistoryWriter writer = new HistoryWriter(Files.newOutputStream(condensed, CREATE_NEW), 0)) {
+                JoinedReads joined = new JoinedReads(writer.stream());
+                replay(joined);
+                joined.flush();
+            }
+            return 0;
+        }
         if (print) {
             PrintWriter out =
                     new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8)));
