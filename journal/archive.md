@@ -65,7 +65,7 @@ A warm archiver took 6.8 CPU seconds for a GB on the busy machine: 0.8 for SHA-2
 The S3 library cannot be told to write more at once. Nor does it time out a write, so a store that hung during an upload held the job until it was given up. `S3Http` replaces its adapter.
 
 Four changes were timed together, not apart: writes of 128 KiB, signing without chunks, reading back two sections at once, and reading 8 MiB ahead in place of 64.
-In turns on a machine of its own, one archiver went from 282, 337 and 355 MB/s on 2.0 cores to 298, 379 and 396 on 1.8. The ranges overlap. [The manual](../docs/archive.md#speed) has the other rows.
+In turns on a machine of its own, one archiver went from 282, 337 and 355 MB/s on 2.0 cores to 298, 379 and 396 on 1.8. The ranges overlap. [The manual](runs-of-0.4.md#the-archive) has the other rows.
 A second run of four archivers and of the main job's latency was void, since its host withheld the processors. Latency with archivers on nodes of their own timed out twice, and has no figure.
 
 Not tried: unsigned uploads, which would save the SHA-256 but weaken a link without TLS, and keeping a file's buffers for the next, whose page faults are about 5% of the profile.
@@ -74,3 +74,13 @@ A request that has failed by silence is no longer repeated. With MinIO stopped u
 
 The adapter had never run over TLS. We expected its write timeout to hang there, since closing a TLS socket waits for a writer that is stuck. It does not.
 `S3HttpTest` now covers both schemes, untrusted and misnamed certificates, and a store that goes silent at each stage. The test with MinIO uses TLS.
+
+## What a month costs
+
+This is worked out here for 4 M incompressible messages of 1 KiB a second, or 10.6 PB in 30 days, with f = 2 and a disk of 15 TB in each broker.
+
+| | On the brokers alone | With object storage |
+| --- | --- | --- |
+| Bytes | 32 PB of disks | 11.2 PB in the bucket, and up to 16 hours on the disks. Sample JSON shrank to a fifth |
+| Machines | 2,100 brokers, with full disks | 48 brokers, which send 4.1 GB/s more, and at least 16 archivers of two cores |
+| Requests | None | For full files of 64 MiB, 170 M puts, 1,700 M gets to check them, and 170 M deletes. Replaying a day takes 50 M gets |

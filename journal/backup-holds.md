@@ -29,3 +29,9 @@ A replaced backup's hold lasts another week, because its folder may have been co
 so a backup every minute leaves at most nine holds.
 
 The cost: expired objects stay a week longer in a cluster that is backed up, and for good if a backup is deleted and not released. The status lists the holds for that reason.
+
+## Other holds, as of 0.6
+
+A hold for a backup that a later one in its folder has replaced, that was killed, or that release 0.4 made ends after the cluster has run for seven to eight days.
+Hundreds of files that the store has refused to delete are held too, and tried again within an hour. A rolling restart and a restore take no hold.
+A backup of a restored cluster waits until that has copied the original's files, and is refused while one of them is neither back nor given up.

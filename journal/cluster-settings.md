@@ -76,3 +76,19 @@ restarts a node. Before the change it did not end within 100 s, and its log show
 Four settings got bounds. The search for a leader was paced by `failure.timeout` too, and is now capped at 1 s, which lets that
 setting go up to an hour. For the election timeout 1 minute was tried first, but a restarted voter then took over a minute to vote
 again, so the bound is 30 s. A new duration setting is covered by the test without being named in it.
+
+## Rare cases, as of 0.6
+
+The files that count are those of the nodes that use a key: the brokers for `retention.bytes`, the nodes with the `root` role for `retention.time`, the listeners for Kafka's keys, and so on.
+
+| When | The cluster takes |
+| --- | --- |
+| The cluster is new, or the first node that uses a key joins | The largest value in the files, which keeps the most. Until the first message, a node that joins can still raise it. A missing line counts as the default, unless all the first voters, and at least three, have that line |
+| A cluster of release 0.1, which had no such settings, is upgraded | The largest value, once every node that uses the key has started. A missing line counts as the default. Each broker keeps its own `retention.bytes`. With Kafka listeners, changes to topics and trims wait for `kafka.partitions`: start or remove every listener, or set that key |
+
+- `voter.replace.after`: a voter's absences add up until it has stayed for as long, so one that keeps crashing is replaced too.
+- `faults`: a node with another value is refused, until `weft admin faults` has [changed f](../docs/operations.md#change-f). From then on it is ignored. If the first voters differ, a new cluster takes the highest value or does not form, and those with less say why.
+- `root.election.timeout`: it is needed before there is a root, so each voter has its own. Keep them equal, or a voter with a longer one soon loses the lead.
+
+A drained node serves Kafka's clients only while no other listener is up. For a drain, a broker whose disk is full or has failed counts as down. A machine whose last broker is drained no longer counts, so with fewer than f+1 machines left, copies share one.
+A member whose seeds are all gone waits until the leader calls it at its last address.

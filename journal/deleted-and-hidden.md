@@ -39,3 +39,10 @@ A new group read 5 messages, committed, showed 90 lost and could not open again.
 
 In 23 of 60 rounds, batches for partition 1 of a topic that came back with one partition were acknowledged, many at the same offset. The listener compared two
 copies of its own table, and both were old. It now waits for the record by which the indexer counted the batch.
+
+## Limits, as of 0.6
+
+The root forgets a deleted topic only when its table is full, or once the name has had 256 numbers of partitions. Then offsets begin at the log's end, and a group from before may be told of a loss that it did not have.
+A forgotten conditional topic keeps its name and 96 bytes in the table.
+
+A group passes over at most 2,048 floors above its position, and is told of what the others hide. A topic's `retention.time` acts about a second and a 64th late, or more if thousands of topics are due at once.

@@ -276,3 +276,18 @@ A capped link and a slow owner were only simulated.
 
 The leader sends 500 pings a second under load, and a round takes up to 20,000 a second among five voters for 300 ms. Until an upgrade has
 ended, nothing hands over for being slow or badly connected.
+
+## Rare cases and their times, as of 0.6
+
+A killed process can take 100 ms to close its sockets, since the kernel frees its memory first.
+
+| Failure | Who waits | For what |
+| --- | --- | --- |
+| A relay or a reader's index server fails, or is slow | Its readers | They move to another, or from the last relay to the brokers. A slow one is left within about a second. Readers for which a server gathers a topic wait about 300 ms if it freezes, and up to 2 s if it is cut off from the cluster but not from them |
+| The leader or a shard's node, or its whole machine, keeps its connections, but can take or open no new ones | Those who need a new one, such as a reader that opens | The nodes dial each other every few seconds. It loses the lead and its shards after about 10 s, if a majority of the voters can still connect |
+| The leader or a shard's node is slow, by its link or its processor | Those who wait for it | The voters compare it with its peers, and it hands over within about a second. It gets shards again once it is quick, after 10 s or more |
+| The leader or a shard's node answers the voters, but its links to others are cut, far thinner, or lose large packets | Those whose work takes such a link | The nodes at the other ends report it, and it loses the lead and its shards within about 2 s. It gets shards again once those links work |
+| A node comes back without the `broker` role | Nobody | Its copies are made again, as if it were down |
+
+If brokers of 0.3 lose power, and another program fills their disks before they start on this release, they cannot replay their journals. If that hits all copies of a segment, the log stops, and `weft status` names those brokers.
+It goes on by itself once 16 MiB are free for each lane. `weft admin recover` refuses while such a broker runs.

@@ -169,3 +169,29 @@ then went through a feed, which copies every byte twice more. That threshold is 
 Its shard keeps only a hash of the rights. Storing the patterns would change joins and checkpoints, and leave existing groups wrong until they join
 again. So the root looks up a user with that hash, and lists the topics that it may read. If there is none any more, the whole log is counted and
 called an estimate. `SecurityTest.aGroupThatNamesNoTopics...` failed before, with a lag of 1 for 0.
+
+## Rare cases, as of 0.6
+
+A group that names no topics counts those that its last member could read, and a Kafka group on `__weft_log` those that its last committer could.
+
+Lag and lost messages are upper bounds in these cases. The list writes such a loss as `<=90`.
+
+- During an upgrade, or below messages that [the archive](../docs/archive.md#when-it-fails) has given up.
+- A Weft group stands below the log's start, among messages that compaction has dropped.
+- The group has [too many partitions](../docs/memory.md#the-budget), or it read with rights that no user has any more.
+- Members that share the keys stand at different positions, and one has unread messages over 262,144 positions below the floor of [a single partition](../docs/retention.md#hidden-messages).
+
+`lost` alone is an upper bound in these cases too:
+
+- The trim was forced, or was made by an earlier release.
+- A Weft group committed after the trim, or thousands of other groups have been trimmed since.
+- The messages were in a [deleted topic](../docs/topics.md#deleting) that the root has forgotten.
+
+If only the archive has a group's oldest unread message, or a partition's records around it were deleted, `behind_ms` and `oldest_unread` may be those of an earlier one. During an upgrade they are null.
+
+A reset after a dropped topic covers only the topics that the next member takes back. After a group has gone from all topics to named ones, adding any topic counts as taking it back. A member whose rights change ends with `DENIED`, and so can one that opens just after the change.
+
+The reset notes what is hidden in the group's topics and in up to 256 others, if it may read them. Of any further topic, that member passes over the hidden messages that were published before the reset.
+Until a member joins, that adds up to 4 KiB to the group's [memory](../docs/memory.md), and about 300 bytes for each topic that hides messages.
+
+A deleted group leaves nothing else behind, unless its fence was over 2^52 above its bucket's. Then it keeps that fence under its name, within the bucket's room.

@@ -113,3 +113,13 @@ group that had lost nothing. Three ways out were weighed.
 | Count by both | Up to 4,096 times 256 counts for a topic |
 | Alert only on a lower bound | A stuck member's real loss in one partition would never alert |
 | **Replay the stretch for those slots** | Chosen. Other lookups wait behind a replay, so it takes at most 262,144 positions. Beyond that the answer is the lesser of the partition's count and the slots', and is marked as a bound. It is above 0 only if that partition hid a message while the member had unread ones below the floor |
+
+## How long a trim waits, as of 0.6
+
+It is withdrawn after 10 s while more than f brokers are down or the archive has a problem, and otherwise after 160 s without progress. The error says where the log begins, and no more is deleted.
+During an upgrade nothing can be withdrawn, so a leader of this release refuses at once a trim that would be held up. If you interrupt the command, or it says that the trim may still follow, run it again to have it done or withdrawn.
+
+`--force` waits at most 2 s, for counts that keep Kafka's commits in range if they lose nothing. Full disks and lost segments can keep the index from storing anything. A trim then stops waiting for the index, though never for the archive: an admin's after 4 s, and
+retention's after 30 s. While full disks still take the index's counts, it waits for up to 2 minutes.
+
+After a forced trim that cost a kept topic messages, Kafka's earliest offset is after the loss. Weft's readers can still get what lies before it, and so can consumers with an offset there.

@@ -325,3 +325,11 @@ peer's pause or loss does not count. A wrong verdict moves readers for a few sec
 
 Brokers that stand in for relays do not test themselves. A subscription is one steady stream, in which the next packet reveals a loss, and
 `SubscriptionTest` has that case.
+
+## Rare cases of the reader's calls, as of 0.6
+
+- With `until`, a member first reads the keys that are on their way to it, and a standby waits until its group has committed that far. A finished member keeps its keys until it is closed, and is given more only if all members have finished.
+- A poll that follows `position()` or `hasCaughtUp` also returns, perhaps empty, on reaching the end that `bounds()` last gave its `Weft`. So catching up does not wait if the last messages are of other topics.
+- A time after the last message stands for the end.
+- A program may act on messages before it stores its next bookmark. So even one from before the first poll is told of tombstones that have been dropped since.
+- A seek accepts a loss only for the slots that the reader has then.

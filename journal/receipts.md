@@ -58,3 +58,25 @@ Kafka's expired groups had that already, and the rule for a bucket's ninth delet
 
 So a poll returns at the end that its client last got from `bounds()`, and only if the program has just asked for `position()`. That is at most one early return for each such end and pass.
 A loop that waits for a position from elsewhere, such as an acknowledgement of another topic, still sleeps.
+
+## What each commit stores, as of 0.6
+
+A receipt is good for as long as its reader is open.
+
+| Case | What happens |
+| --- | --- |
+| A later receipt has been committed | Nothing moves back. That takes a `seek` |
+| Keys have come or gone since | It counts for those of its slots that the reader has held ever since |
+| You have sought to a position before it since | It leaves out the slots that you moved, so it does not end their replay |
+| That leaves no slot | `FENCED` |
+| You have sought to a later position, or called `seek(e.start())` or `seek(position())` | It counts all the same. What the seek left out is passed once all that was returned before it has been committed |
+| Another reader gave it | `IllegalArgumentException` |
+
+`commit(position)` takes only positions that the reader gave, in the order in which it gave them, which is not always rising. It then works as a receipt does, except in these cases:
+
+| Case | What happens |
+| --- | --- |
+| The reader has not got that far | `IllegalArgumentException`. To pass over messages, `seek` and then `commit()` |
+| Keys were gained, the reader has passed the position both before and since, and the two passes would store different things | `INVALID`, and nothing is stored |
+| You have sought back since | It counts for those slots once reading has got that far again, and so ends a replay that is still in hand. Until then it is an `IllegalArgumentException`, if you moved all slots |
+| Some slots were further ahead | It stores only that position for them, so call `commit()` after a whole poll |

@@ -31,7 +31,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 27, 68 | A backup's objects are deleted | Fixed | `BackupHoldsTest` |
 | 28 | A loss hides older records from Kafka | Fixed for recoveries. After a forced trim a new consumer must seek to them | [Recoveries' leads](leads/recoveries.md) |
 | 29 | A forced trim tells of false losses | Open in part | [The bug](bugs/forced-trim-past-every-sample-resets-commits.md), and [readers' leads](leads/readers.md) |
-| 31 | Hidden messages reach readers of the whole log | No fix | That log is promised to be the same gap-free prefix for every reader, so it cannot leave them out. [The manual](../docs/topics.md#hidden-messages) says that only a trim erases |
+| 31 | Hidden messages reach readers of the whole log | No fix | That log is promised to be the same gap-free prefix for every reader, so it cannot leave them out. [The manual](../docs/retention.md#hidden-messages) says that only a trim erases |
 | 32 | Metrics name other users | Fixed | [The bug](bugs/rights-metrics-name-other-users.md) |
 | 33 | Revocations that a node, a client or a backup does not know | True, and kept | `RevokedKeys` stores every revocation that a node has heard. One that is cut off or empty cannot ask first, since a root forms only over these connections. A client's only source would be the node in doubt, and a backup is older than the revocation |
 | 34 | One user takes a shared limit | Fixed | [The bug](bugs/rights-one-user-takes-all-groups.md) |

@@ -172,3 +172,48 @@ The root's log line no longer advises a recovery. It cannot tell a lost copy fro
 Relays kept delivering given-up messages from their caches, so two readers could see different logs
 (`LossRecoveryTest.relaysDeliverNothingThatWasGivenUp` failed). A cache is now emptied at a recovery. It refills the positions from before
 it from the brokers, since another relay may not have heard yet.
+
+## What each recovery keeps, as of 0.6
+
+| Lost | Kept | Given up |
+| --- | --- | --- |
+| Batches | Each segment's records up to the first that no broker has, and what [the archive](../docs/recovery.md#the-archive) has | The positions of the rest |
+| Part of the epoch log | What a running node remembers, and blocks whose page alone is lost | The other positions in that part. Groups and names go back to before it, unless a running sequencer or a later checkpoint has them |
+| A checkpoint | The bucket, from its owner or standby, an older checkpoint or the start of the log, with all slices since | If the log has been trimmed since then, or its first epochs are gone, as after release 0.1 or 0.2 or 16 MiB of commits before the first message, the bucket goes back to that checkpoint, or is emptied |
+
+A name's count can go back further than its first lost message if the epoch log is damaged too, or after an earlier recovery. Names with a `term` need not accept repeats.
+`--json` lists up to 300,000 ranges of positions, and 30,000 groups and as many names. The root's leader holds all buckets in memory meanwhile.
+If a trim restarts the log and buckets have lost records, their groups and names are refused, and the cluster is not ready, until `recover` confirms that loss. A disk that comes back after the trim no longer helps them.
+
+In the archive, beside [the usual cases](losses-as-ranges.md):
+
+| Lost | What the recovery does |
+| --- | --- |
+| A page of the list of files | It finds the files by their names, up to 20,000. Those that release 0.4 wrote are lost, and the plan names their ranges |
+| Other batches, or a part of the epoch log | Messages that topics have in their files go back into the log at their positions, in up to 524,288 batches. That needs room on f+1 brokers. The rest is given up, and a compacted topic then also lacks the values from below the log's start that it had replaced |
+
+Messages that go back into the log are compressed with zstd, so their readers need its library. They count for `retention.bytes`.
+If their batches mixed topics, they can take as much room as uncompressed. The plan states the bytes. `retention.bytes` leaves them out once no node runs 0.5, but a full disk still trims the log.
+
+When the root has gone back to an old log:
+
+| From before the old log's end | What becomes of it |
+| --- | --- |
+| Messages that have been trimmed since | They are lost, unless the archive has them |
+| Files of the archive that have been replaced since | Their replacements are taken. A compacted topic lacks the values that forgotten messages had replaced. The archive waits for this recovery |
+| Groups and names, if the log was never trimmed | They are as they were at that end |
+| Groups, otherwise | They come from the brokers' latest checkpoints, with the later changes. Positions and Kafka's offsets beyond that end go back to it. If later messages are given up, a group with named offsets of a program's own is lost |
+| Names, otherwise | They come from the same checkpoints. If later messages are given up, a name goes back to its count at that end. If the name is older than what has been trimmed since, or there was a recovery before, it can go back as far as 0, and so repeat messages. The plan lists its count |
+
+Groups and names are lost if no running broker has those checkpoints, or if the old log is from before another recovery or the end of an upgrade.
+
+Latest and old disks of voters are never mixed, and nor are those of two clusters: the voter that meets a leader or a majority of the other kind stops, and its log is as it was. No recovery begins while both sides run.
+
+Folders that releases 0.1 and 0.2 wrote get their mark at their first start with this release, so less is known of them:
+
+- Such a folder of segments is first compared with other brokers' copies. It passes unchecked if none of those can be had within a second.
+- If it has segments that the root does not know, it stops the log as a rollback only if its messages match another broker's. Otherwise only its own node stops.
+- Two clusters that 0.1 created with one `cluster.id` are not told apart once marked, nor are two restores that 0.2 made of one cluster.
+
+A Kafka consumer's offset of another cluster, or of a history that began after the restored backup was made, goes back to 0. A commit of such an offset fails with `OFFSET_OUT_OF_RANGE`. Epochs follow the time of day. A consumer that comes from a younger history than the cluster's may instead fail with
+`INCONSISTENT_CLUSTER_ID`. Start it again.

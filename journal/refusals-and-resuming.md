@@ -117,3 +117,14 @@ of 0.1 under retention needs that once, which we judged cheaper than a silent lo
 once, refused afterwards, and missing from `weft topics`. Listing such topics after all would have let each new lane raise the quota.
 Always waiting for the root would cost every first use of a topic on a lane a commit, and a light load changes brokers each minute. So a
 lane waits only near the quota, which it knows from a count in the view that changes when it doubles, or when over 128 topics wait.
+
+## Rare cases, as of 0.6
+
+A loss may be reported about 3% after `deliveryTimeout`, or 10% on a thin link. A batch that is sent at its last moment gets up to half as long again. The time begins again while the parts of a batch with refused messages get through.
+When a crowd of publishers stops while it waits for its turn, the others get its share after about two seconds.
+
+If a name is opened during `deletePublisherName`, it is left alone, and that call fails as `UNREACHABLE`. `noteReach()` is the count at which a note's own publisher ended, so the note says nothing of later messages.
+
+`weft publish --resume` needs the next 960 KiB of its input unchanged too, if `batch.max.bytes` is under that. Lines that release 0.1 or another program published under the name have no fingerprint. Those are looked up in the log, in all topics that you may read, for up
+to `--timeout`. If any have been trimmed or may not be read, it fails too, unless you vouch for them with `--trust-input`. Once it has
+published a line, the name has a fingerprint of them all.

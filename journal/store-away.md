@@ -28,3 +28,12 @@ A node asks up to four others, stays with the one that answers, and tries its ow
 Only fetches, Java's requests for the earliest offsets, and lags that are shown to people ask in this way. Whatever deletes, or tells a reader of a loss, still waits.
 
 A first version let every fetch stop waiting. One with nothing else to serve then came back empty while a slow search ran, so such a fetch now waits as before.
+
+## Which store a cluster uses, as of 0.6
+
+A store becomes the cluster's once most sequencers and archivers name it. Until it has a file, they can still name another, or none. A node with another `archive.url` does not use its store. An archiver whose store has none of the latest files stores nothing, and others do its work.
+They also stand in for one that cannot reach the store. Such nodes read files through the others.
+
+- While the store is away, readers below `local_start` wait. So does a reader that passes over a compacted topic's tombstones or floors, since the log still has their values. The others go on, as do a Kafka consumer's other partitions. The lag of a group that waits is an upper bound.
+- One reader of very many kept topics can need more than a server's [memory for it](../docs/internals/bounds.md#the-archive). It then fails, and is told to read fewer. That takes at least 24 large topics, if all nodes have the same memory and messages are small.
+- A request fails after 10 s of silence. If a page of the list of files is missing from the store, the archive is stuck until it is back, or an operator recovers.

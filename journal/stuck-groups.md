@@ -77,3 +77,11 @@ It also shows the message itself, and browses a topic. Both needed an answer to 
 | **Pass a `same-origin` GET without a group, if it came over TLS or names an address or `localhost`** | Chosen. The certificate or the address shows that the origin is the node's, and the node serves no page but its own |
 
 The read is the watcher's own, so its rights and quota hold. No page can publish or join a group, not even the node's.
+
+## Limits, as of 0.6
+
+- Each message that a handler is shown counts as a poll. For the count of deliveries, a poll with a handler has had a message even if the handler failed before it got there.
+- With `countDeliveries`, a poll for at most *n* messages covers at most *n* positions of the log, so a small limit is slow if most of those are not the member's.
+- A commit past a message forgets its count, and so do a reset and a change of topics.
+- Members hear of a skip within a quarter of a second. It holds until the group has committed past it or is reset, for up to 1,024 messages at once.
+- Clients of release 0.5 have no name and no `pollTimeout`, and come back after an eviction even if they hang.

@@ -35,7 +35,7 @@
 | Suspicion | Verdict | Test or reason |
 | --- | --- | --- |
 | A forced trim resets commits that lost nothing | Real, fixed unless it passes the newest sample | [The bug](../bugs/forced-trim-resets-commits-that-lost-nothing.md) |
-| It also alarms Weft's readers below it that lost nothing, and changes a retry's offset | Real, not fixed | The index has no count at the new start. [The manual](../../docs/operations.md#trim) says so |
+| It also alarms Weft's readers below it that lost nothing, and changes a retry's offset | Real, not fixed | The index has no count at the new start. [The manual](../../docs/retention.md#trim) says so |
 | After a recovery, losing records that a group has read resets it | Real only where its number may be a new offset | `RenumberedOffsetsTest.afterARecoveryAnOlderCommitOutlastsTheRecordsThatItHasRead` |
 | Searches by time find nothing in files after a recovery | Real, also after a forced trim. Fixed | [The bug](../bugs/time-search-passes-uncounted-files.md) |
 | A recovery stalls consumers of a quiet compacted topic | Fixed earlier | `RenumberedOffsetsTest.afterARecoveryAQuietCompactedTopicIsRead` |
