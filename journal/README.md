@@ -177,6 +177,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [Which settings may one node decide, and within what bounds?](cluster-settings.md) | None that deletes, keeps or refuses. Those belong to the cluster |
 | [How does a node stay within its memory?](memory.md) | One budget, cut into shares whose users wait or are refused |
+| [What bounds each queue and table?](bounds.md) | Each has a limit, and a stated behaviour at it |
 | [How is access given and ended?](security.md) | By TLS, and by hashes of tokens and revoked keys that the root keeps |
 | [How is a cluster watched?](monitoring.md) | Over HTTP on each node's one port. "Ready" is proven by a commit |
 | [Which old releases are still spoken to?](old-releases.md) | Only the last one. Older clusters are stopped, and raised by their first leader |

@@ -102,3 +102,26 @@ Files knew nothing of slots. So when a floor or the log's start passed unread me
 - The index does not count by both slot and partition. So a member that has not read beyond its topic's highest floor since it began can be told of an own message that was [hidden already then](bugs/groups-share-told-of-message-hidden-before.md), if the topic loses others.
 - After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
 - A store that hangs shows in the status after about 25 s. If the disks fill sooner, the advice is to trim.
+
+## Marks, borders and counts, as of 0.6
+
+A listed file may be merged away before it is read. So the server lists again before it reports a file as missing.
+
+A group's position does not show what its members have been handed. So where it would count as having seen nothing of a topic, a member hands over that topic's first message only once the shard has stored a `NoteDelivery`.
+No count shows where a dropped tombstone lay. So a reader that a floor has passed asks the archive from its own position, before it moves up.
+A scan for a condition accepts no dropped tombstone at all.
+Files also note where each slot's last message lay, so a reader of some slots is told only of its own loss.
+
+A reader may pass over a message only if it never gets an older one of that key. The last tombstone or uneven floor that it passes over is its *border* in that topic.
+Below that it gets only what the topic's files have, less the rows that another partition has replaced, and it waits until no key repeats in them.
+A reader notes uneven floors in any topic, so it has that border even if compaction is switched on later.
+
+The log still has the older values. So a reader that names other topics too reads both, and `SiftedSource` drops from the log what the files lack.
+Marks from before format 6 promise less. They hold until a cleaning first flags rows, and their readers get hidden tombstones meanwhile.
+
+The [topic index](../docs/internals/topic-index.md) has no samples below the brokers' start. But each file has its partitions' counts before it, and after each block. So a lookup bisects the files by those counts, and reads one block.
+Kafka's offsets, searches by time, limits on size and lag therefore need no logic of their own for the archive. Files do not count slots. So in the archive, the lag of a group that shares keys can be an upper bound. A compacted topic's lag includes the messages that were dropped, as in Kafka.
+
+Compaction leaves gaps, so a Kafka listener takes the offsets of such records from the files, and does not count them. Where a recovery or a forced trim has since numbered records by position, that overrides the files. If a partition's last records were dropped, it sends an empty batch that takes the consumer to the end.
+A fetch of new records must not wait for the object store, so it gives the partition's start as unknown until the indexer has that in memory.
+A fetch leaves out a partition whose offset is not found in half a second, unless it has no other. The search goes on for the next fetch.

@@ -65,7 +65,7 @@ A warm archiver took 6.8 CPU seconds for a GB on the busy machine: 0.8 for SHA-2
 The S3 library cannot be told to write more at once. Nor does it time out a write, so a store that hung during an upload held the job until it was given up. `S3Http` replaces its adapter.
 
 Four changes were timed together, not apart: writes of 128 KiB, signing without chunks, reading back two sections at once, and reading 8 MiB ahead in place of 64.
-In turns on a machine of its own, one archiver went from 282, 337 and 355 MB/s on 2.0 cores to 298, 379 and 396 on 1.8. The ranges overlap. [The manual](runs-of-0.4.md#the-archive) has the other rows.
+In turns on a machine of its own, one archiver went from 282, 337 and 355 MB/s on 2.0 cores to 298, 379 and 396 on 1.8. The ranges overlap. [The runs of 0.4](runs-of-0.4.md#the-archive) have the other rows.
 A second run of four archivers and of the main job's latency was void, since its host withheld the processors. Latency with archivers on nodes of their own timed out twice, and has no figure.
 
 Not tried: unsigned uploads, which would save the SHA-256 but weaken a link without TLS, and keeping a file's buffers for the next, whose page faults are about 5% of the profile.
@@ -84,3 +84,25 @@ This is worked out here for 4 M incompressible messages of 1 KiB a second, or 10
 | Bytes | 32 PB of disks | 11.2 PB in the bucket, and up to 16 hours on the disks. Sample JSON shrank to a fifth |
 | Machines | 2,100 brokers, with full disks | 48 brokers, which send 4.1 GB/s more, and at least 16 archivers of two cores |
 | Requests | None | For full files of 64 MiB, 170 M puts, 1,700 M gets to check them, and 170 M deletes. Replaying a day takes 50 M gets |
+
+## The jobs, as of 0.6
+
+| Job | What it does |
+| --- | --- |
+| Copy | Writes a range of the log into files. Ranges run in parallel, and the root takes them in order |
+| Tidy | Expires, joins or compacts one topic's files |
+| Expire | Takes off the list the files below the log's start, or those of a topic that is no longer kept |
+| Fold | Moves the root's recent edits into the manifest |
+| Sweep | Deletes the cluster's own unlisted files from the object store, unless it finds a new mark of a copy |
+| Survey | Comes first under each leader. It looks for objects of generations that this root has not leased, which show that it is a copy or was rolled back. A second one then leaves a mark |
+| Check | After the root has gone back to an old log, looks for every listed file. Until it succeeds or a recovery has run, no other job begins, and brokers keep forgotten segments |
+| Cut, refill | For a recovery, shortens a file, or copies a lost one of the whole log again |
+| Adopt | In a restored cluster, copies the original's objects, and lists the copies in their place |
+
+Names have a random part for each job, so a root that uses a generation again overwrites nothing. A job is also fenced if a topic's settings change so that its result would be wrong. Expiry needs no fence, because it goes by floors and the log's start, which are committed first and never fall.
+
+The segments that hold the archive's files may use a part of the disks' [reserve](../docs/internals/disk-space.md#the-reserve), or a full disk could never be trimmed.
+
+A backup only refers to files in an object store, and so does a copy of the cluster. Each has a *hold*, with the last generation that it may list, and a series of its own in the manifest.
+A freed object goes into the series of the newest hold that covers it. When a hold ends, its series is freed again for the older holds, and for that of a copy. Only an object that none covers is swept.
+The files of jobs that were running when all voters stopped stay until the log is trimmed past them, since the disks may be snapshots.

@@ -236,3 +236,105 @@ takeover took 378 ms, and only then did its new owner find that two of its repli
 
 **Relays.** With two relays and twelve groups that each read everything, the delivery p99 was 1.6 s at 120 MB/s a relay, and 210 MB/s was not held. One relay sent three times
 as much as the other at 160. One client's link had measured about 115 MB/s, so the cause is not known.
+
+## Columns and steps, as of 0.6
+
+### `weft bench`
+
+A thread with over 10,000 batches a second makes them in rounds 0.4 ms apart, and that wait counts too. `late-readers` and `crashing-readers` are left out of `delivery_ms`, and the `timeline` has their `late_behind_ms`.
+Shares are max-min fair among one process's publishers, and no more than had fallen due by half-time. `held_share` counts batches that reached their shard ahead of an earlier one. `client_gc_ms` is not taken out of the latencies.
+A value under 32 bytes carries its label as its key, so the cluster moves 32 more bytes than are reported. `--search` stops within 3% of a rate that failed.
+
+A reader times only the messages of its own process, as clocks differ, unless both have `--one-clock`. Processes that differ in `--first-topic` must not share a topic or read without a filter.
+
+`weft bench ordering` sends descriptors straight to the shards. One batch in eight comes before its predecessor, 1% come twice, and one in 10,000 leaves a gap, half of which end in a loss. Without `--rate`, its latency is mostly that of the `--window` in the queue.
+
+### `bench/point`
+
+It needs `fio` to time the bare disk first, on files as large as the cluster's.
+
+| Column | Meaning |
+| --- | --- |
+| `offered`, `acked` | Messages a second |
+| `ack`, `deliv`, `lag99` | Milliseconds. `lag99` is the p99 of `send_lag_ms` |
+| `server`, `client` | Cores. The client is the whole benchmark: generator, publishers, readers and their checks |
+| `wake/s` | Times that a thread of a node went to sleep |
+| `sync/s` | The nodes' `weft_*_sync_seconds_count`, warm-up included |
+| `disk MB/s`, `files GB` | What the whole device wrote, and the size of the system's files afterwards |
+| `viol` | Violations. Messages that were lost, unknown, unsent or undelivered follow as `left over` |
+
+### `bench/readers` and `bench/reads`
+
+| Column | Meaning |
+| --- | --- |
+| `sent/B` | The loopback's bytes for each that is delivered, less that load's too |
+| `stall` | The longest wait in ms of a reader that is neither late nor crashing |
+| `gained` | How quickly the slowest late reader catches up. The others' p99s follow, as means of the seconds before and meanwhile |
+
+A member crashes by closing its sockets without a word. The checker finds what its group skips, but allows any repeat.
+
+`bench/reads --steps STEPS` needs `iperf3` and `fio`.
+
+| Step | What it shows |
+| --- | --- |
+| `groups` | Bytes delivered to 1, 5, 30 and 300 full groups, against plain TCP over loopback. Latency with five at half of their rate |
+| `relays` | One reader's replay from memory, directly and through relays. The bytes that a 1% filter gets, and that leave the brokers for 5 and 300 groups |
+| `divided` | The bytes that brokers and relays send when filtered readers read each message once between them |
+| `rare` | The bytes that replicas read for a cold replay of one message in 10,000, among large batches and among single messages |
+| `cold` | A replay with the segments dropped from the page cache, against `fio` on the same files |
+| `behind` | How long a reader that starts 20 s behind takes to catch up, and the ack p99 before and meanwhile. The load is half of what the cluster held for 25 s with trimming under way. If it is not held until the reader begins, the run is marked, and repeated at half of the slowest 5 s |
+| `seeks` | From a seek to its first message, in logs of 1 M and 100 M messages of 50 bytes |
+
+On tmpfs, `behind` needs room for 22 s of a faster log: `--behind-retention 17500` takes about 90 GB of memory.
+
+### `bench/overload` and `bench/uneven`
+
+| Scenario | Load | `of peak` is |
+| --- | --- | --- |
+| `overload`, `uneven`, `large` | 150% of the peak: spread evenly, by Zipf's law, or as messages of 1 MB from about a hundred publishers | What is acknowledged |
+| `all-nodes`, `leader`, `node`, `clients` | 75%, and those processes are paused for `--stall` seconds | The rate at which the backlog drains. A dash means that there was none to measure |
+| `cold-start` | 75%, and all nodes are killed and started again | The same |
+| `bursts` | 75%, nearly all of it in one second of each ten | The same |
+
+`least` is `least_share`, `wrong` counts violations, and `inbound` is the bytes that entered the nodes for each that was acknowledged. The targets are 90% of the peak, half of a fair share, and
+no message that is lost or unknown. `--client` takes the load's client from another checkout.
+
+`bench/uneven` does [a whole run](../docs/benchmark.md#a-whole-run) in network namespaces: five voters, three clients, and eight brokers whose links range from 129 to 502 MB/s, with a round trip of 2 ms.
+Links and batches are divided by `--scale`. It prints the share of the links that is carried within `--bound`, and each fault's slowest acknowledgement. It needs root and an idle machine with many cores.
+
+### `bench/machines`
+
+| Flag | Use |
+| --- | --- |
+| `--rates` | Steps in one warm cluster, in messages a second in all. Make the first long enough for trimming to begin. Clients share a rate in proportion to their measured links |
+| `--groups`, `--each-reads`, `--fan-out` | Groups that each read a `topic`, which has so many of them, or `all` of the log. Publishers are skewed within each client |
+| `--members` | Groups share their keys, with so many members on each of their clients. With more clients than topics, several have each topic |
+| `--secure` | TLS and a token, from the folder that `weft init --nodes` wrote for all the hosts |
+| `--relays`, `--rack` | Relays, and the machines of one rack or zone. With racks, the report has the bytes that cross them |
+| `--weft`, `--system` | Another release, or `kafka` or `kafka-synced`, on the same machines. Kafka gets a topic for each client, with a partition for each broker |
+| `--fault` | Kills, pauses or restarts the root's leader, a shard's owner or named machines, during the last step. With `--weft`, restarts are a rolling upgrade from that release |
+
+A second is `disturbed` if its ack p99 or its slowest delivery is over twice the usual one. The report lists such seconds, so faults made from outside
+show too. After a fault, the cluster is `normal` from the first three calm seconds in a row. A second's p99 is that of its worst client.
+
+### Other systems
+
+`--peer-set` takes `idle-us` (50) and `window-mib` (4) for Aeron. For BookKeeper it takes `window` (64 entries),
+`entry-kib` (256) and any setting of a bookie.
+
+`bench/compare` is the thorough way, and needs `fio` to measure the disk. It fetches the other systems from Maven
+Central. For each round it starts every case afresh, in alternating order, on disk and on tmpfs. Kafka runs with 1 and 48
+partitions, synced and not, and always with one topic. The case `weft-kafka` is Weft under Kafka's client, with 48
+partitions and a listener on each node. Each start is followed by `--prime` seconds of unreported load. It tries four
+producer settings for each Kafka case and keeps the fastest, where `bench/point` uses the one in `--tuning`.
+`bench/results/` gets every result, `report.md`, and a chart of latency against throughput for each medium.
+
+The whole comparison takes several hours. Results add up in the folder, so it can be run in slices:
+
+```sh
+bench/compare --media disk --cases weft,kafka-48-synced --steps fio,peak --rounds 1
+bench/compare --media disk --cases weft-kafka,kafka-48-synced --steps peak  # Kafka's client at both
+bench/compare --media disk --steps curve --loads '' --rates 100000      # one rate for all
+bench/compare --steps peak,search --workload dispatch                    # another workload
+bench/compare --rounds 0                                                # only the report
+```

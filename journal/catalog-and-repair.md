@@ -113,3 +113,15 @@ The requirement is weaker than atomic sectors: a write that is cut off must leav
 whole sectors, and now tears within them too. Nothing failed. A disk that garbles the whole block is a second simulated fault.
 On f disks it loses nothing: the inventory reads open files through and repairs them, and the restart rule covers a voter whose
 log has lost its end.
+
+## Which copies stay, as of 0.6
+
+The broker keeps a damaged file until the segment is repaired, because it may have the only good copy of some records.
+
+When the catalog has more candidates than it needs, it first keeps the most machines, then two racks if two count, then copies that count on brokers that are staying, and then the most racks.
+Last it prefers original copies, which keeps the number of [copy sets](../docs/internals/segments.md#placement) low.
+
+A node numbers its commands to the catalog, and the catalog refuses one that has been overtaken. Otherwise a delayed report of a new copy could list a copy that has been deleted since.
+
+The scrub first checks a copy that a reader has complained about. The complaint alone changes nothing, since the damage may have happened on the way to the reader.
+Next come copies that have been open for a while, and then closed ones. The first round begins at a random copy, so that frequent restarts leave none out for good.

@@ -161,3 +161,7 @@ Five nodes on a quiet 32-core AMD EPYC with JDK 25, with blocks without values: 
 | 106,276 | 4.7 / 14.0 |
 
 The first run misses the aim of 20 ms. Why was not traced.
+
+## Deleted topics, as of 0.6
+
+Shards know nothing of deleted topics. So after a conflict the client also checks whether the message belongs to an earlier topic of the same name, and if so tries again from this topic's first position.

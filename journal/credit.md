@@ -241,3 +241,9 @@ Later builds of 0.4 ran these again at 150%, once each, on a busy machine. The d
 | | `uneven` | **Just under 90%** | 100% |
 | Kafka's, whose peak rose from 24 to 33 MB/s | `overload` | 104% | 90% |
 | Weft's of 0.3 | `overload` | **78%**, and 2,720 timed out | 19% |
+
+## Two reasons, as of 0.6
+
+A lane measures the baseline of its pool all the time. Slow disks and long links therefore do not shrink the pool, since sending less would not make them any quicker. A stall brings nothing to measure, so the pool then closes to what suits the lane's recent rate. Otherwise a slow broker would come out of it with as long a backlog as a quick one.
+
+Credit says that the broker has room, but the thin link may be the client's own. Uploads that queued there would all end late. The client would take that for silence, and send them again over the same link. A publisher that waits for its own link connects to no further brokers, because that would only add packets.

@@ -188,3 +188,11 @@ A node opens a connection to the leader when its first reader comes or it is giv
 
 In one second of seeds 1, 10, 11 and 12 the growth is now 2.0 to 2.6. The test still sums several seconds and seeds. In one second of seed 1, two of its three readers drew the same index server, which
 doubles that node's traffic. Any change that shifts the seed can do that.
+
+## Limits, as of 0.6
+
+A log that has never been trimmed keeps all its epochs, so that a [recovery](../docs/internals/recovery.md) can rebuild lost checkpoints. If blocks cannot be stored and the epochs fill their share of the leader's memory, the root grants nothing more.
+
+In a large cluster, a node that has no use for epochs gets none, so the traffic grows with the readers and not with the cluster. A server with a reader fetches every stored slice. So filtered readers and relays keep to 16 servers at most, which in a large cluster are relays if there are any.
+
+Questions about where a segment lies go up the same tree. The root hears each only from the top of the tree, however many readers are replaying.

@@ -27,3 +27,13 @@ Where limits are equal, what a load adds does not wait for a broker that is away
 
 A broker stays over a lowered limit for as long as the moves take, which at the lowest `repair.rate` is hours. Beside a dead broker with a higher limit it can grow into half of its free space, until that one is removed.
 A new leader starts afresh, so each election lets a load that outruns the moves double the excess once more.
+
+## The rule, as of 0.6
+
+A broker's *excess* is what it holds beyond its limit. As far as other brokers have room for it, and the racks allow, it waits for the moves, however long those take. The last sixteenth of a limit is no room.
+A broker that is away counts too, if its limit is higher, or the excess was there when the limit was set or the leader began. One with a failed disk has the room that its limit gives it.
+
+A load can add to an excess faster than it moves. What takes it beyond twice its first size plus a quarter of the limit is trimmed, and as much again, so a lasting load brings the broker back to its limit.
+Growth does not count while repair, a drain or the absence of a broker with a higher limit holds up the moves. It never gets more than half of the free disk space.
+
+A repaired copy that would bring the next trim nearer is left uncounted, as is every copy of what a recovery has put back. Such copies are counted after all, a few at a time, only if publishers then run short of real disk space. Freeing blocks can hold up a disk, so free extents are given back at 64 MiB a second, or 8 beside a light load.

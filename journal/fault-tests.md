@@ -348,3 +348,52 @@ With the fix for that, 70a4faf0 passed the scenario in its one run, on a less bu
 
 Two runs at ef83f1e5 had three nodes and a relay, messages of up to 8 MiB with every compression, and kills, pauses and trims. The first raised 12 alarms among 244,757 messages, all after a client's pause of 7 s.
 Its groups never committed, so they went back to their start, as the manual says. With commits, the second had no violation among 363,749, but did not draw that pause.
+
+## Named faults and their tests, as of 0.6
+
+Most run with both f = 1 and f = 2. A name may be cut short.
+
+| # | Fault | Tests |
+| --- | --- | --- |
+| 1 | A batch is withheld while many others pass | `PushbackTest.aWithheldBatchDoesNotSlowOthers`, `PushbackTest.aRingTakesNoMoreThanItsSlotsFromACrowd` |
+| 2 | A new publisher's second batch arrives first | `GapTest.secondBatchOfANewPublisherArrivesFirst` |
+| 3 | A batch arrives just before or after it is given up | `GapTest.missingBatchArrivesJustBeforeOrAfterItsPublisherGivesUp`, `GapTest.batchAndItsGiveUpAreBothHeld` |
+| 4 | A write fails after the batch was seen | `GapTest.heldBatchWhoseSegmentClosesIsOrderedOnceWhenResent`, `TakeoverTest.releasedBatchWhoseSliceNeverCommitsIsOrderedOnceWhenResent` |
+| 5 | An acknowledgement is dropped, and the shard killed | `TakeoverTest.committedBatchWhoseAcknowledgementIsLostKeepsItsPosition` |
+| 6 | A node dies at each step of a batch, and then its successor | `FailoverTest.noPositionIsReissued`, `GatheredShardsTest.noPositionIsReissued`, `ProcessFaultsTest` |
+| 7 | A paused node wakes after it was replaced | `FailoverTest.aNodeThatWakes`, `GatheredShardsTest.aSilentLeader`, `ProcessFaultsTest` |
+| 8 | Partitions of every kind | `FailoverTest.theConnectedSide`, `StallTest`, `ProcessFaultsTest` |
+| 9 | f disks are destroyed, again and again | `StorageFaultsTest.acknowledgedBatchesOutlive`, `ProcessFaultsTest` |
+| 10 | A node returns with an empty or old disk | `RestartRuleTest.aVoterWithAnEmptyDiskDoesNotVote`, `RestartRuleTest.aVoterWithAnOldDiskDoesNotVote`, `StorageFaultsTest.aBrokerWithAnOldDisk`, `ProcessFaultsTest` |
+| 11 | Power is cut everywhere, and writes tear | `StorageFaultsTest.everythingAcknowledged`, `LightLoadTest.aLoneCopy`, `DiskStoreTest`, `GarbledBlockTest`, `RestartRuleTest.powerCutsEverywhereNeedNoOperator` (f = 2). With a voter that stays down: `StartWithoutTest`, `StartWithoutCommandTest` (f = 2) |
+| 12 | Bits flip on a minority | `StorageFaultsTest.flippedBits`, `RestartRuleTest.damageOnAMinorityIsDetectedAndRepaired` (f = 2) |
+| 13 | A slow disk or link, and full disks | `StorageFaultsTest.trafficMovesAway`, `StorageFaultsTest.fullDisks` |
+| 14 | A publisher idles past expiry, or wakes after its successor | `IdentityTest.frozenNamedPublisherIsFencedByItsSuccessor`, `IdentityTest.onlyIdlePublishersWithoutANameExpire`, `PublisherTest.anIdlePublisher` |
+| 15 | A million publishers come and go, and all reconnect at once | `IdentityTest.churnOfAMillionPublishersLevelsOffAndEvictsNobody`, `PushbackTest.publishersThatAllReconnectAtOnceKeepTheirIdentities` |
+| 16 | Three times the capacity, and stalls and bursts on thin links | `PushbackTest.atThreeTimesCapacityMostOfItIsUsedAndQuietPublishersGetThrough`, `FlowControlTest.overloadWaitsInTheClientsAndQuietPublishersHardlyNotice`, `OverloadTest`, `StarvedClientTest` |
+| 17 | Readers stop reading their sockets, or replay old messages beside the tail | `ReaderTest.stuckReaders`, `DeafClientTest`, `BackgroundWorkTest` |
+| 18 | A group rebalances with commits in flight, and a paused member wakes | `GroupTest`, `RebalanceTest.aPausedMemberHearsThatItsKeysAreLostAndCannotCommitThem`, `RebalanceTest.laggingCommitsSkipNothingWhileMembersComePauseAndDie` |
+| 19 | Wall clocks step by hours | `StorageFaultsTest.steppedClocks` |
+| 20 | Bad frames, and a node of another cluster | `PublisherTest.aMalformedFrameClosesOnlyItsOwnConnection`, `TransportTest.badFramesAndStrangers` (no cluster) |
+| 21 | The cluster is replaced or recovered under its clients | `HistoryTest.everyKindOfClientFailsWithTheCause`, `HistoryTest.aClientThatNamesNoHistoryIsNeverAcknowledgedFalsely` (f = 1), `KafkaHistoryTest` |
+| 22 | One node has other settings, and leads | `OddNodeTest` |
+| 23 | Retention passes over a quiet topic, and its consumers restart | `KafkaBoundsTest.aGroupOnAQuietPartition`, `KafkaBoundsTest.aGroupsLag`, `LagTest`, and `weft-kafka/interop/run quiet` with real clients |
+| 24 | Commits or another program take the last bytes, and the nodes restart | `FullDisksTest` |
+| 25 | Every limit is used on a small node | `MemorySharesTest`, `MultipliedInputTest`, `ReturnedMemoryTest` (f = 1), `SmallNodeTest`, `KafkaMemoryTest`, `KafkaWideRequestsTest`, `UnreadAnswersTest.aPageIsSmallAndNoNodeStops` (f = 0), and `weft-testing/limits` for all at once |
+| 26 | A node is slow but alive, by disk, delay, loss, link or processor | The leader or a shard's owner: `SlowNodeTest`. A broker: `FlowControlTest.aSlowBrokerIsRoutedAround`, `SegmentWriterTest.aSlowReplicaCostsAFewSyncsOnceAndThenNextToNothing`. A relay or an index server: `SlowSourceTest`, `SubscriptionTest`. In the status: `SlowStagesTest` |
+| 27 | Damage under the page cache, and in open segments | `HiddenDamageTest` |
+
+These are the fuzzer's targets. `mvn verify` runs each target on its seeds and on any saved finding, and the first four on fixed mutations too.
+
+| Target | Input | Must hold |
+| --- | --- | --- |
+| `frames` | A socket's bytes | The same frames however they are cut, in little memory |
+| `records` | Any record of the wire or the disk | It is refused, or survives a round trip |
+| `batches` | A batch | If a broker takes it, readers and filters get through it |
+| `shards` | A checkpoint's contents, past its checksum | It takes little time and memory |
+| `http` | The body of a POST | It is refused with a reason, or means what it means to a plain JSON parser |
+| `files` | Damage to one node's files | The cluster starts, and gives back everything |
+| `requests` | Well-framed client messages with odd values | No node stops, and other clients carry on |
+| `kafka` | Every request that the Kafka listener offers, with odd values and wrong bytes, sent to a real node | The same. The fuzzer does not see that node's coverage |
+
+`limits` also fails if a node ever has over 1 GiB resident, or if its memory still grows by a tenth in the last quarter. `weft-testing/links` prints the bytes and packets on the links of 48 simulated brokers, by service.

@@ -467,3 +467,21 @@ From the nodes' logs of those runs, and of others on tmpfs and 8 cores. Times ar
 The bound is the last column, 155 ms, of which 125 is the election's timeout. The rest is code that runs for the first time: in its first 450 ms a new leader linked 164 lambdas, and
 each new owner about 30. Neither a fixed, touched heap nor the quick compiler alone removed it. On 8 cores the compilers took 38% of all processor time, and collections paused nodes for up to 68 ms.
 [Cold code](cold-code.md) has the cures that were tried. **The aim of 250 ms is missed for a node's first failover.**
+
+## Lanes and the choice of broker, as of 0.6
+
+Each connection of a crowd costs its own system calls. So once a lane has 256 connections, a broker opens another for the next ones, and a third at 1,024 each, if it has two cores and the memory for each.
+Those lanes leave their copies to the usual ones' loops. Lanes share a full disk evenly, so until their connections have evened out, one can get as little as half of an even share.
+After every 32 publishers' sockets a lane also serves its replicas, shards and disk, so a long turn delays only the batches that it has yet to read.
+
+The last places in the ring are kept for questions and for requests to give up, so a gap can always be ended.
+
+Each preferred broker says what part of the batches it wants, and lowers that part to nothing as it gets busy. One that has just become preferred, or was passed over for a while, goes on from the part that its place last took.
+The broker that takes a batch also sends it to the readers. So it does the same once it sends them 16 MB/s more than it takes, and the load then spreads as a heavy one does.
+
+Publishers of one shard get neighbouring brokers, so that the shard hears from few. When all of a publisher's own are overloaded, it turns to distant ones, because neighbours keep each other's copies and fill up together. The delay by which a publisher judges a broker is the trip there and back, plus the time to store a batch. It leaves out ordering, because no choice of broker would help with a stall there.
+
+A shard forgets a publisher without a name after `publisher.expiry`. A publisher that has been idle for half that time therefore gets a new identity, which takes over the place. It does so unasked, and at the latest before it sends again.
+It moves unanswered batches to a new identity only if the shard's answer proves that the old one cannot have ordered them.
+
+`io.weft.client.publish.Brokers` logs at debug level when it leaves a broker, and `PublishStats.brokersLeft` counts that.

@@ -80,3 +80,13 @@ The cost is that a slow crowd on links of its own gets only half of the memory. 
 - A large frame that came in the midst of a crowd that stopped waits for that crowd, at 2 to 4 s for each half of a share.
 - A new Kafka consumer's first record of several megabytes, and any HTTP reader's large line, [can wait behind slow readers](bugs/slow-readers-of-large-messages-hold-up-others.md).
 - Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.
+
+## The tiers, as of 0.6
+
+| Part of the memory | Is open to | In what order |
+| --- | --- | --- |
+| The first half | Every frame | Oldest first, so each gets its turn |
+| Up to three quarters | Connections whose speed is not known yet | Newest first |
+| All of it | Frames that will soon be through, at their connection's last speed | Newest first |
+
+The last two serve the newest first, because those that have waited long may be a crowd that has stopped.

@@ -55,3 +55,20 @@ On real nodes, shortly after bef157af.
 - In a topic that was created again, each conflict at position 0 with a key got 504, since the search began among hidden messages. It now begins at the topic's origin.
 - A conditional message with the lowest timestamp got the node's time. Fixed.
 - For 10 s after a deletion, a request could create the topic again outside its user's quota. [Fixed](bugs/publishing/deleted-topic-created-again-wrongly.md).
+
+## Rare cases, as of 0.6
+
+With `insecure=true`, a page that points its own host name at a node can still read. Quotas count bytes of JSON. Messages that are published without a session, a key or a condition through one node share one `publisher`.
+
+A 410 also has a `position`. That is the next kept message, or the end of the loss if that comes first, and may lead to a further 410. After dropped tombstones the reader must begin again, so it is 0 or -2, and `from=-2` is another way to write `from=start`.
+A bookmark carries the losses that its read has accepted only if they fit in 2,048 characters. If [compaction](../docs/retention.md#compaction) overtakes a read that has sent its `Weft-End`, a key's only message may be in the next page. A read with `count` goes further instead, so that no live key is missing.
+
+HTTP/1.0, which some proxies speak by default, cannot show that a stream was cut short. So such a read is gathered and sent with its length. One over 8 MiB, or over a quarter of [`http_lines`](../docs/memory.md), is refused.
+That does not apply with `bookmark=true`, whose last line marks the end, or with `follow=true`.
+
+An `Idempotency-Key` takes one of `shard.names`, and each user has keys of its own. New keys are refused once half of the names are in use, but may have a twentieth whatever else is. A request with a key waits for four commits instead of one.
+The key of a condition takes no name, and may be used for other batches too. An attempt in a topic that has since been deleted is recognized until the log trims it. Then, until that part of the log is `name.expiry` old, a condition that reaches into it gets 504, with the `position` to name for a new request.
+
+While others post to a node too, about 2 MiB of one user's POSTs are stored at a time, and the rest wait for up to 30 s.
+
+A member's stream ends with `unavailable` if its node cannot reach the group for 30 s, or is told to stop. Receipts from before the last 32 moves of a member's keys get 409. Off Linux, a member whose machine stops answering is treated as one behind a proxy.

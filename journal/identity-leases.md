@@ -13,3 +13,9 @@ Only the last was built. A repeat must match the user as well as the nonce, sinc
 A renewal's nonce is its old identity. Leases are arrays by slot, and an open scans its bucket's nonces: about a hundred, with 100,000 publishers.
 
 A copy that arrives after its publisher has closed still takes a place, until it expires.
+
+## The identity's layout
+
+An identity has a serial of 37 bits, a row of 16 and a bucket of 10. Serials start at a random number in each cluster, and higher after each recovery, so an identity from another history means nothing.
+
+An open says which identity it expects to replace. A [late copy](../docs/internals/late-copies.md) of an old open therefore cannot fence the present publisher. New messages under an expired temporary name pass the filter, because the shard keeps a name until its stamp is old.

@@ -59,3 +59,12 @@ it, and than any takeover after the later commit. A real rewind costs at most on
 
 **Not covered**, as in Kafka: commits by consumers that are no members, since tools that reset offsets may not reconnect, and a
 late commit that moves an offset forward after a rewind.
+
+## Rare cases, as of 0.6
+
+If a group's subscriptions and assignments pass 192 KiB when compressed, only the members are stored. They can then commit, and are told to join again.
+
+A commit that ends a silence creates no group that may have been deleted during it: here, or after this listener let it go. For Java's client, which repeats a refused call, any time under another coordinator counts too.
+
+Each listener regularly visits its groups, and stores with each one how long it has been unused. That count outlives coordinators, and neither a stopped cluster nor a step of a clock adds to it.
+The listener deletes an expired group under its fence, so one that was paused cannot take a later commit with it.

@@ -74,3 +74,22 @@ But a call that finds nothing to do raises a version too. So such guesses count 
 ## Cost
 
 After a silence, Java's call takes half a second where it took a new connection. One that its client gave up for good can now be made late, if the network also loses the end of its connection and nobody has changed the topic since.
+
+## Which requests are refused, as of 0.6
+
+A producer without idempotence must send to the partition's leader. After the partition has moved, it may get
+`NOT_LEADER_OR_FOLLOWER` and have its connection closed once, so leave its retries on. A request that the network held up is refused too, if
+its client has sent it again meanwhile: the listener knows it by its first record and its timestamp. One that the client gave up for good can land
+after later records, as in Kafka.
+
+A request that was left on an abandoned connection undoes nothing later. That covers a commit, the deletion of a group, and the join or removal of a
+static member. The listener closes a connection whose request may be such a one, and clients send it again. A tool that does not retry, such as librdkafka's
+admin client, may fail once if its connection is older than the group's last commit: run it again. A reset of a group whose members have all left is checked too, if its client names its library.
+
+A change of settings, or a deletion of a topic, records, offsets or a group, is dropped if it may have waited out a pause of its listener, or if its connection has closed.
+After a second's silence on the connection it waits half a second for that close, once for all that are queued. It is then refused in these cases, and passes when it is repeated, unless a round trip itself takes a second:
+
+| Client | Refused if, during the silence | How |
+| --- | --- | --- |
+| Any but Java's | The topic to delete was deleted and created again, or the partition to empty had records deleted. Or the listener saw the setting change twice, unless the client is sarama or kafka-python, or does not name its library | `NOT_CONTROLLER` |
+| Java's | The same, or anything else was changed that the call could undo. Emptying a partition with the offset -1, or deleting one of Weft's own groups, is refused after every such silence | The connection is closed, so leave `retries` on |

@@ -321,3 +321,21 @@ A cluster that has never had a Kafka topic trims as before.
 
 **Evidence.** `SummaryTest.retentionLeavesNoDoubt...` compares both bounds with the truth every 150 ms, by time and by size, through a kill of the leader.
 Both cases failed before. The cost to speed was not measured: one query, a short read and a command for each trim.
+
+## Answers in an outage, as of 0.6
+
+| Request | Answer | Because |
+| --- | --- | --- |
+| Produce | `REQUEST_TIMED_OUT` | It is retried, and says that the batch may have been written |
+| Fetch, OffsetForLeaderEpoch | `NOT_LEADER_OR_FOLLOWER` | kafka-go reconnects on it, and hands most other errors to the program |
+| ListOffsets | The connection is closed | librdkafka can hand a refused row to the program as "the end" |
+| OffsetFetch | `COORDINATOR_LOAD_IN_PROGRESS`, and `UNSTABLE_OFFSET_COMMIT` with the offset -1000 | librdkafka abandons the partitions after other errors, and can reset on -1 |
+| InitProducerId, ListGroups | `COORDINATOR_LOAD_IN_PROGRESS` | It is retried in the same place |
+| Other requests about a group | `COORDINATOR_NOT_AVAILABLE` | The client looks for the coordinator again |
+| Metadata of a topic that is not known yet | `LEADER_NOT_AVAILABLE` | It is retried, and does not say that the topic is absent |
+
+A topic's id is a hash that covers the history's number and the version of the root's table at which the topic began, so a restore or a deletion changes it. The root checks that version when it deletes by id.
+
+After an upgrade from 0.3 or earlier, the index refuses every question until it has counted the old messages. Such a refusal proves that all records so far have their positions as offsets, so the listener can serve them without it.
+
+Weft stores compressed batches with zstd, but a consumer expects its producer's codec. A partition's producers and consumers use the same listener, so that usually still has the producer's own bytes. Otherwise it compresses the batch again.

@@ -254,3 +254,22 @@ one. A late commit that would undo a rewind is now refused too.
 That was not enough. librdkafka's admin client, whose connection was older than the consumer's, failed to reset a stopped group
 with a transport error. Members' late commits are fenced by the generation anyway, so the order is now forgotten when the last
 member leaves, and a reset of such a group always passes. Only a group whose consumers never join can still cost a tool one try.
+
+## Rare cases, as of 0.6
+
+With `acks=0`, a refused batch closes its connection. Until the rest of that is published, sends wait on new connections with the same host, user and `client.id`. What is unread at a close waits for its user's quota, and from 1 MiB on that user's new connections wait too.
+
+Each idempotent producer of kafkajs is disconnected once when it first sends to a stand-in for node 1. For 10 minutes after broker 1 has moved, a `sendBatch()` of several topics gets `DUPLICATE_SEQUENCE_NUMBER` if it equals one of its connection's first, since kafkajs repeats a send that the move caught.
+
+A record counts 10 bytes more for each header. A request may have 64 KiB before the login, which must come within 30 s. All its lists together may have about 260,000 entries, or 65,000 to create topics or describe settings.
+
+kafkajs does not name itself, so the listener knows it by the versions of its requests. sarama looks the same, and loses only the spreading of its load by that.
+
+| kafkajs | So the listener |
+| --- | --- |
+| Retries a send only at brokers that have not answered, and drops records whose partition has moved to one that has | Tells it that one broker leads every partition |
+| Changes the id of its seed broker, even during a request | Closes a producer's first connection to a stand-in, so that it picks another seed |
+| Asks for metadata only where it is connected | Names another node as the controller, so that it has a second connection |
+| Gives a failed batch's sequence number to its next send | Numbers the batches itself, and keeps digests of the doubtful ones with the name |
+| Makes retries that look like new sends | Acknowledges a repeat only if that answer is right for a new send too |
+| Takes the answer to an empty request for the success of a send | Answers such a request with an error |

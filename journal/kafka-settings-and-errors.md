@@ -64,3 +64,23 @@ The rest stand. After an outage of 19 s, 4 of 12 consumers had not read again wi
 
 Snappy and zstd load native code from the temporary folder at first use, and the `Error` passed every handler. The listener now
 loads both when it starts. Snappy's copy is deleted at once, or every kill would leave one behind.
+
+## Rare cases, as of 0.6
+
+- A part of a compressed batch, `__weft_log` and messages from Weft's own clients come uncompressed.
+- In a compacted partition that has lost records, the earliest offset may also pass some that compaction has dropped.
+- `max.message.bytes` is not enforced for a topic that release 0.1 created.
+- In Weft's client, a copy of a record that is published with its `routing()` and its `partition()` keeps both its slot and its partition. `KafkaPartitions.partitioning(view)`, modulo the number of partitions, is the partition of any message.
+- A key of less than 2 MiB has the same slot in every partition. A message with a partition of its own is always stored with zstd.
+- Before version 4 of `Produce`, a full cluster answers `NOT_LEADER_OR_FOLLOWER` in place of `KAFKA_STORAGE_ERROR`.
+- Until an upgrade has ended and the older messages are counted, a listener finds a latest offset by reading the topic backwards, and a search by time reads it from its start.
+  A fetch that stops short of the end then has the watermark -1, for "not known".
+- A retry gets its first offset, though [kafkajs's may not](../docs/kafka-limits.md#kafkajs). If its batch has been trimmed, it can time out instead. That happens if its partition has moved many times since,
+  or if trims have since passed the last batches of about 8,000 other pairs of a producer and a partition.
+  A forced trim renumbers what it deletes, so the retry of such a batch gets a higher offset.
+- A search by time is exact, and as a rule reads one batch. If a record that is gone was as late, it reads the partition from its start. The request waits for that,
+  so give the call enough time, as with `kcat -m 120`. After 25 s the listener closes the connection, and the search goes on when the client asks again.
+  If no timestamp is ever more than a minute ahead, `kafka.timestamp.lead=1m` makes it start a minute before the time. A search for the latest timestamp starts afresh.
+- A listener reads each partition that is fetched from it once. It reads a whole topic if that has gained partitions, or if over 512 topics are fetched.
+  If those are most of the log's bytes, or more than 1,024 topics, it reads the whole log. Consumers at about the same place share that read, and [4 to 32](../docs/memory.md) places are read at a time, each
+  with up to 32 MiB of buffer. Fewer listeners therefore cost the brokers less.

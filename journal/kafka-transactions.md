@@ -99,3 +99,36 @@ The steps of one transaction were then timed apart, as multiples of a plain send
 | `commitTransaction` | 0.80 to 0.90 | Java's client is answered at the decision, as Kafka answers it, since its consumers ask for stable offsets | 0.46 to 0.52 |
 
 What is left is four syncs in a row: two for the batch, one for the offsets and one for the decision. The client sends each request only after the answer to the last. A group's offsets are also written one request at a time, under its fence, so many members share each write.
+
+## Records and requests, as of 0.6
+
+A transactor's state changes by these records. The last four are only for Kafka's producers.
+
+| Record in a slice | Effect |
+| --- | --- |
+| `Opened` | A new epoch. The open names the one that it replaces, so a late copy fences nobody |
+| A staged batch | Keeps its entry, and opens the transaction. The answer is `STAGED` |
+| `Aged` | The time that it has been open, for the next owner to count on from |
+| `Committed` | Takes the slice's next entries as its run, and raises the number. It is made only if the row has exactly as many messages as the client says |
+| `Aborted` | Drops the entries, and ends the epoch, so no late batch joins the next transaction. The client opens another |
+| `Settled` | The commit's groups have applied it |
+| `Forgotten` | The name was idle for `name.expiry` |
+| `StreamOpened` | A new identity for one partition's *stream*, which is a row of its own. Its count is Kafka's next sequence |
+| `Begun` | The next transaction has begun. Java's client never aborts after an unanswered commit, and so needs none |
+| `Enlisted` | A group holds offsets for the transaction, under a random *ticket* |
+| `Resumed` | Follows `Aborted` once the producer has asked for the abort, and raises the number in the same epoch |
+
+A transaction that the transactor does not know counts as aborted. That is safe, because a transactor neither commits again nor is forgotten until its last commit is settled. A producer id is the identity of the name's first epoch in this history.
+
+| Request | Is taken if | Class |
+| --- | --- | --- |
+| `EndTxn` | Its connection was told the open transaction's number, as by `AddPartitionsToTxn` | `TransactionSession` |
+| `TxnOffsetCommit` | Its connection brought the last offsets, with no abort since, or was told the number | `TransactionSession` |
+| `Produce` | Its stream knew of every abort when it arrived. An abort also stops the streams' identities | `StagedSequence` |
+
+The group's coordinator checks the member, and has the group hold the offsets under its fence (`PendingOffsets`), while the transactor enlists their ticket. Only those with a ticket of the commit take effect.
+A group that holds offsets is described with the name `#pending`, from which `OffsetFetch` knows what is unstable. Each generation's roster is written with the removal of that name, which waits until all is decided.
+
+A bucket remembers the highest forgotten producer id of which it aborted a transaction unasked. It confirms the commit of any higher one that it has issued in this history (`KafkaTransactions`).
+
+From a transaction's 4,096th batch on, those under 8 KiB that do not come one at a time are answered ever later, by up to 5 s, so that the producer fills them. An idle id is forgotten sooner when memory is short: the user's ids that have had at most one transaction go first. At a standby, producers retry until their timeout.

@@ -182,3 +182,65 @@ the others stayed between 764 and 796 MiB from the third minute on, and the othe
 
 Three nodes of 1 GiB with `retention.time=30s`, 500 messages a second and kcat consumers that came and went kept 26 to 30 MiB of live heap for
 half an hour, and at most 34 of Netty's thread caches.
+
+## Every share, as of 0.6
+
+Seven tenths of the heap and three fifths of the buffers are cut into shares. One thing of any size passes through an empty share. The sizes are for 1 GiB, with the default roles and Kafka.
+
+| Use | MiB | When it is spent |
+| --- | --- | --- |
+| **Buffers** | | |
+| `unfinished_frames`, `unfinished_small_frames` | 21, 8 | Clients' frames [wait their turn, unread](../docs/internals/transport.md#flow-control), and slow clients get only a part of the share. A client whose frame stands still for seconds, or would need over a minute, is closed |
+| `unsent_reads` | 16 | Readers take turns in the same way, and each frame is sent to its end. A reader that stands still for seconds, or would need over a minute for what it holds, is closed |
+| `unsent_frames` | 16 | For other answers. From half on, streams pause early, nothing is pushed, and a client that reads nothing for seconds is closed. A large answer that finds no room fails, and the client asks again |
+| `web_answers` | 5 | The page and `/metrics` answer 503. Answers over 256 KiB do so from half on |
+| `http_reads`, `http_lines` | 5, 3 | Reads over HTTP take turns, and slow or throttled ones give up what they have read ahead. Messages of up to 16 KiB need no turn. A client that leaves its lines unread for 2 s, or only trickles, is closed |
+| `rings` | 16 | Publishers wait. It bounds the default of `ring.bytes` |
+| `appends` | 16 | Copies are not read from other brokers until the disk has taken some |
+| `disk_reads`, `feed_reads`, `kafka_reads` | 10, 16, 13 | Reads take turns. From half on, nobody reads ahead. A relay drops what another has sent it too early |
+| `archive_writes` | 16 | The archive's files are a twelfth of it, and 64 MiB at most |
+| `archive_cache` | 16 | Reads of the archive take turns, and read less ahead. It is 512 MiB at most |
+| `index_cache`, `feed_cache`, `kafka_cache` | 10, 16, 13 | The oldest goes. They bound the defaults of `index.cache.bytes`, `relay.cache.bytes` and `kafka.cache.bytes` |
+| `tail_cache` | 16 | Readers that are further behind are served from the disk. It is 1 GiB at most |
+| `epochs` | 8 | While the epoch log cannot be written, nothing more is ordered, and `weft status` says so. It is 128 MiB at most |
+| `kafka_responses` | 10 | Fetches and large answers wait. A client that reads nothing for seconds, or only trickles, is closed. Lookups of groups and offsets take turns for as much again |
+| `kafka_records` | 28 | Fetches whose first record is over 64 KiB take turns, and slow consumers get only a part. It has at least this size, beside the three fifths |
+| **Heap** | | |
+| `connections` | 21 | Told to use another node. One counts 8 KiB, or 48 KiB with TLS |
+| `requests` | 7 | Requests over 512 bytes are refused for now |
+| `http_requests` | 9 | Status 503. A body counts as it arrives, and until its outcome. Small bodies may take a quarter more. Open reads and batches of named publishers count 16 KiB each, and members of groups 112 KiB, and may take half whatever bodies hold |
+| `http_batches` | 2 | Reads over HTTP take turns at expanding compressed batches, and slow ones give theirs up |
+| `users` | 7 | A new user is refused. One counts 1 KiB, and about 140 bytes for each name in its rights |
+| `filters` | 5 | Subscriptions get three quarters at most. A filtered reader is told to use another node, and after three refusals fetches for itself if its rights allow. From half on, a replica closes idle connections with filters that have not been used for 2 s |
+| `parked`, `holds` | 5, 5 | A shard sends back batches that are ahead of their publisher's next one, and they are sent again later. They bound the default of `parked.slots`, and `shard.holds` |
+| `publishers` | 33 | An open is refused, at about 90,000 publishers or 17,000 names. They bound `shard.publishers` and `shard.names` |
+| `groups` | 49 | New groups are refused from three quarters on, and then new members and offsets. An idle group counts 700 bytes and its name, one with members 8 KiB more, and a named offset about 300 bytes |
+| `name_history` | 5 | Temporary names forget the outcomes of their earlier publishers. Their counts stay |
+| `transactions` | 5 | New [transactors](../docs/transactions.md#limits) are refused from half on, and then a transaction that grows is aborted. A transactor counts 1 KiB, each partition of a Kafka producer 320 bytes, and each batch of an open transaction 112 bytes |
+| `condition_keys` | 9 | Shards forget the oldest keys of conditional topics, and older conditions on those are looked up in the log. A key counts 25 bytes |
+| `topic_index` | 24 | Samples are stored sooner, and read from the store again. Questions are refused for now. Allow 3 KiB for each busy topic, and 100 bytes for each of its partitions, or the index writes far more and may fall behind. It is 256 MiB at most |
+| `archive_pages` | 5 | Footers of the archive's files are read again |
+| `compaction_keys` | 7 | Compacting a topic with many keys takes more passes |
+| `root_log` | 9 | A snapshot replaces the entries. It bounds the default of `root.snapshot.entries` |
+| `catalog` | 9 | No new segment takes batches until a trim, and `weft status` says so. A segment, or a file of the archive on the brokers, counts 70 to 350 bytes |
+| `topics` | 32 | [New topics are refused](../docs/topics.md#limits). It has this size with any memory, beside the seven tenths. Any node may hold it, and voters count it |
+| `lag_questions` | 7 | A group with over 11,500 partitions, or as many topics times members, gets an upper bound as its lag |
+| `kafka_producers` | 9 | Idle partitions of producers are closed, and reopened at their next batch. While all are busy, batches for others wait. An open one counts 2 KiB |
+| `kafka_fetches` | 7 | Fetches of more than 16 partitions take turns, and stop waiting for new records. A partition counts 1 KiB |
+| `kafka_notes` | 7 | The listener forgets the oldest that its searches have found, and searches again |
+| `kafka_requests` | 14 | Requests wait unread, and connections get equal bytes. Those with long lists may take half as much again, at 256 bytes an entry, and take turns for that |
+| `kafka_scans` | 24 | Places in the log take turns. One for each 16 MiB is read at a time, from 4 to 32 |
+| `kafka_groups` | 9 | Groups without members are let go. Then `COORDINATOR_NOT_AVAILABLE`, for new groups and members from three quarters on |
+
+A node counts the descriptors that it uses itself, keeps 320 and a thirty-second of `ulimit -n` in reserve, and leaves the rest to clients. While the node is full, it keeps at most 64 sockets on each port that have not said who they are, and closes any of those after a second.
+Shards may take a third of the lowest `ulimit -n` of any broker, sequencer or voter, with f nodes lost. A new cluster gets no more than fit on the nodes that have joined, by its leader's limit, and the leader logs a warning.
+
+These are outside the budget:
+
+- What roles keep to find topics, whose records they share: about 50 bytes a topic for each role and lane.
+- A listener's 3 MiB of remembered resets.
+- What the page and the metrics keep of groups: 4 MiB of topics' names, and then 16 names for each further group.
+- What one thread copies or expands at a time: a batch, and 4 MiB of pushes. A broker checks one large compressed batch at a time, in up to 32 MiB.
+- The archive's answers on their way to a node's own readers: four at a time on a small node. They count once they have come.
+- What Kafka's clients with `acks=0` leave unread when they close: about 16 MiB for each of the listener's threads, and a few KiB for each connection. More waits in the JVM's temporary folder.
+- A voter's last snapshot, which is a copy of what its shares bound.

@@ -46,3 +46,26 @@ status waits up to 600 ms for one, so a shard that moves does not make `/ready` 
 
 The same test found a second case: brokers whose syncs all fail were counted, since only "full" was looked for. A broker whose
 append has failed now has to sync a small file before it says that it has room. An epoch log that cannot be written is named too.
+
+## Rare cases, as of 0.6
+
+A node that has just joined is not ready until this holds:
+
+| Who has just joined | Waits until |
+| --- | --- |
+| Any broker | No segment lacks a copy or a rack, but for copies on nodes that are down |
+| The broker that joined last | Those copies are back too, or have been made again |
+| The node with the root role that joined last | Each voter that is away has returned, or a spare has its seat |
+
+Nobody waits for what cannot be done, such as a repair for which no broker has room. A disk that hangs counts once a write has waited for about 2 s and no other has ended. An idle broker writes every 5 s. `weft status` and the page list every member, so the root's leader serves those in turn, 50 a second in a cluster of 1,000. The page and `/metrics` answer 503 only while answers that
+nobody has read fill [their share](../docs/memory.md#the-budget), which each holds for 10 s at most. `/health` and `/ready` need none of it.
+
+A stage is slow if its mean is over 20 ms and four times that of the quickest quarter of the nodes, or over 100 ms whatever theirs is. It is named after 12 s of that, until at most 8 s
+afterwards, and the alert fires a minute later. Every 250 nodes add as much again to the first two times. A new leader of the root starts counting afresh.
+
+For `survives`, drained brokers and sequencers do not count, and a failure takes a whole machine unless all nodes are on one. With `racks.min=2` it also takes f+1 brokers outside each rack.
+
+If the root has no leader, `status` prints what the node last knew and what it waits for, and fails. `root_leader` is then 0, and `end`, `survives` and
+`under_replicated_segments` are -1. A voter is `up` if it has just answered. `absent_voters` has those that are silent or wait, or all of them if there are none such.
+
+A standby's `role` is `primary`, `starting`, `standby`, `detached`, `promoted` or `superseded`. A warning's `kind` is `certificate`, `connections` or `retention`. In `start_waits`, node 0 stands for any broker.

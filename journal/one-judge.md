@@ -20,3 +20,18 @@ Those times follow from the code. A shard that stays stuck through three generat
 - **`HungLoops`** waits on a task that it has given a thread. Reporting that as a count would be longer than it is.
 
 So the four classes went, with their three time constants and two of the three clocks. The code is only about 20 lines shorter, where a review had hoped for 500: most of it was evidence and remedies, and not judging.
+
+## Who is blamed, as of 0.6
+
+A process that finds its incarnation ended joins again. If that keeps happening, it waits longer each time, so a half-broken node disturbs the cluster less and less. For a verdict of death, the leader's word alone is enough after a much longer silence, since a shard's owner that cannot reach the leader is of no use.
+
+A watcher that hears nobody at all suspects itself first. One that keeps running late allows its peers a quarter of the time that it has lost in the last 15 s, up to eight timeouts. Voters do the same for their leader.
+
+A leader whose own work fills its link [is listed as slow](bugs/order-even-overload-moves-roles.md). Only a few nodes can be listed at once, and the lead never moves back by itself, so nothing flaps. A node that is quick again yields its place to one that bore its work well before it became slow.
+
+A leader whose beats reach the followers while its entries do not cannot even hand over. It steps down, and lets the others stand first.
+
+A voter, a shard or an indexer can also answer, and yet not do its work. Each reports what is done and what is due, and one rule (`ProgressJudge`) says for how many checks it has stalled.
+A stalled voter counts as absent, a shard gets a new generation, and an indexer moves if another node can read on.
+
+The leader first takes shards off draining and slow nodes. It then splits, merges and moves them as an operator has asked, and last it balances them by number and by load. A shard that moves on a false alarm makes the leader wait longer before the next suspicion.

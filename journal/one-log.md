@@ -68,3 +68,26 @@ Under `dispatch` at 300,000 a second, under 1% of the bytes were written twice. 
 - The simulator keeps a folder's changes in order, so its tests still pass if an evacuation does not sync its file's name.
 
 Not tried: having a replay take all of an extent's segments from one replica, which would make its reads sequential.
+
+## Evacuation and starts, as of 0.6
+
+The store also evacuates a kept extent once a good part of that has been deleted. Evacuation must not rewrite a block either. So each block of a segment's file belongs to exactly one extent. Suppose that a segment's file would be 6,000 bytes long when an extent ends.
+The first 4,096 bytes are a whole block, and are evacuated. The other 1,904 are *carried over*: the segment's first entry in the next extent repeats them, so that extent has the whole of the second block.
+A segment's last block is evacuated only when the segment takes no more appends.
+
+A start's scan goes on past a damaged or torn commit. That is safe because a segment's bytes never change, so any entry that passes its checksum is right. A file that a start cannot read is tried again every 2 s. When that succeeds, the broker takes a new [inventory](../docs/internals/repair.md). Deletions are not recorded. A start may find parts of deleted copies, and it deletes them again.
+
+Releases up to 0.3 wrote a file for each copy, beside a journal. A start replays such a journal once, and then reads the files as they are.
+If the replay fails, as on a full disk, those copies count as missing until a later try succeeds.
+
+Direct writes leave nothing in the page cache. The store therefore keeps the buffers of its recent commits in memory, and serves readers that keep up from them.
+Older bytes are read on other threads, so neither appends nor those readers wait behind a replay. Replays take turns at half of those threads.
+
+What a disk's test finds decides what an error costs:
+
+| Finding | Result |
+| --- | --- |
+| The test passes, but one file cannot be read or synced, or a check of it hangs for 20 s | Only the copies in that file count as lost |
+| The test passes, but after an error no new file can be made, as without inodes | The disk counts as full until one can |
+| Writes wait and none ends, or none of those with batches | The disk gets no new copies for now |
+| The test keeps failing, or hangs | All of the disk's copies count as missing, and it takes no new ones. The node's other roles go on |

@@ -123,3 +123,12 @@ During an upgrade nothing can be withdrawn, so a leader of this release refuses 
 retention's after 30 s. While full disks still take the index's counts, it waits for up to 2 minutes.
 
 After a forced trim that cost a kept topic messages, Kafka's earliest offset is after the loss. Weft's readers can still get what lies before it, and so can consumers with an offset there.
+
+## Other rules of a trim, as of 0.6
+
+If indexers keep being replaced before they have read back to the target, the leader names the log's end instead, and trims there once that is due.
+
+An admin's client asks again until the log begins where it should. If the trim is held up, a command withdraws the request, and only then is the client refused.
+That command calls off every admin's request, and those who are still waiting have theirs noted again. Before format 5 there is no such command, so the leader notes no request that would be held up.
+
+After an upgrade from before format 4, listeners do not ask the indexers yet, and would let a consumer pass over a loss. So a cluster with a Kafka listener trims nothing until the indexers have caught up, unless its disks are full or segments are lost.

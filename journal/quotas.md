@@ -98,3 +98,15 @@ After two minutes Java's own `delivery.timeout.ms` expires records under way, an
 **With `topics=0`, a user's message was acknowledged if the cluster had no topic yet.** The root refuses by listing every topic, and an empty list meant that all fit. It now says so in a field.
 
 A Kafka producer that is out of topics only times out, since its topic is unknown.
+
+## Rare cases, as of 0.6
+
+A Kafka connection's turn is for up to five requests. They are answered at once, and it is told to pause until they are paid for, so a raised quota takes hold after that pause.
+A request that has waited for nearly its whole timeout is not stored, and its connection is closed, so the client sends it again.
+
+A node's very last connections, a sixteenth and at most 32, are for admins. Nodes' certificates have no quota, nor has anyone on a cluster without security. With more than 256 nodes that have busy users, the period of their reports grows, so that the leader gets about 1,000 reports a second at most. While there is no leader, the last shares hold.
+
+- A user that has been below its quota can be ahead of it by about a second's worth, plus one batch or fetch at each node. A Kafka producer can owe ten requests on each connection.
+- A lane [calls](../docs/internals/credit.md) a user's connections only while its bucket has something left. Meanwhile they do not count as waiting, so others keep their credit ahead.
+- A user with a `read.rate` reads by [subscription](../docs/internals/relays.md#subscriptions), which is in order, and crosses one more link.
+- Requests and groups have no limit for each user.

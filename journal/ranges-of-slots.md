@@ -41,3 +41,9 @@ A group that ran before the upgrade keeps its old pieces until it has been empty
 
 One run on three real nodes did the same in 30 s, at 500 messages a second, with all processes on four cores of a busy machine. All 18,785 messages came once. Other keys waited 8 ms at the median, 39 ms at p99 and 101 ms at most, against 8, 29 and 64 ms before the restarts.
 A restarting member's own keys waited up to 519 ms. An earlier attempt was cut off after 90 s with no result, and the cause was not found.
+
+## Replays and heartbeats
+
+Every replay of a shard computes the members' shares, so the rule never changes. A group follows the rule of earlier formats until a join in format 6 records `UseRanges`.
+
+Heartbeats are not recorded, or idle groups would fill the disks. But a deposed shard must not go on confirming members. So it answers a heartbeat only after the root has confirmed its generation, through a [read barrier](../docs/internals/consensus.md#reads).

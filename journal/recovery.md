@@ -217,3 +217,16 @@ Folders that releases 0.1 and 0.2 wrote get their mark at their first start with
 
 A Kafka consumer's offset of another cluster, or of a history that began after the restored backup was made, goes back to 0. A commit of such an offset fails with `OFFSET_OUT_OF_RANGE`. Epochs follow the time of day. A consumer that comes from a younger history than the cluster's may instead fail with
 `INCONSISTENT_CLUSTER_ID`. Start it again.
+
+## Proofs of a rollback, as of 0.6
+
+| The root has forgotten | The proof |
+| --- | --- |
+| A segment | A broker has a copy with an id that the root never gave out |
+| A second or more of messages | The leader changes the view each second in which anything was ordered, and brokers note that view on their disks |
+| Less than that | A running broker has passed on a position beyond the point at which the present leader began |
+| An election | A node has a view from a leader that is not in the root's list of its leaders |
+
+Leaders are numbered by the time of day, or by random steps while the clock is behind, so that the two timelines do not repeat each other's numbers.
+
+Two recoveries of one cluster that never heard of each other have the same origin. So voters also compare their logs' lines of histories, and trust Raft's terms only if one log descends from the other.

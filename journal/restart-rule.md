@@ -53,3 +53,33 @@ does not catch asking once or keeping the term in 300 seeds, so those rest on th
 
 A cold start needs every voter, or an operator. A restart beside a running majority costs three commits, and one rewrite
 of the voter's log file.
+
+## Seats and limits, as of 0.6
+
+A cold start also waits for a spare that may just have been given a seat. A voter that an operator has declared dead counts as one that has answered with an empty disk, because a dead process holds no forgotten vote or acknowledgement. This is true only of earlier promises, so a voter neither stores the operator's word nor passes it on.
+
+While a running voter is replaced, the two overlap:
+
+| Seats | Quorum | Failures survived |
+| --- | --- | --- |
+| A, B, the voter | 2 | 1 |
+| A, B, the voter, a vacant seat, the spare | 3 | 1 |
+| A, B, the spare | 2 | 1 |
+
+The vacant seat keeps the number odd, because MicroRaft commits on half of an even number.
+The leader picks the spare that shares a machine, and then a rack, with the fewest other voters. A voter whose disk hangs counts as dead.
+
+A node without a seat stores a *roster* of the present voters. Retired voters therefore lead on to their successors, and cannot form a root of their own from their old logs.
+
+While f changes, one seat is the *margin*: it is vacant, and a cold start allows only as many lost logs as the smaller root does.
+
+| Seats | Quorum | Lost logs that a cold start allows |
+| --- | --- | --- |
+| A, B, C | 2 | 1 |
+| A, B, C, D, the margin | 3 | 1 |
+| A, B, C, D, E | 3 | 2 |
+
+The promised f rises only once every voter has stored the last step. Otherwise two old disks and one voter that had lagged could start the earlier root.
+
+- The state is serialized on the root's thread, so a snapshot delays epochs for that long. While the disk has room, the log therefore grows to six times the state before it asks for one.
+- Voters of releases before 0.5 do not name their process, so two of those behind one address are not told apart.

@@ -70,3 +70,17 @@ It is stored at once, and its descriptor waits for the root's commit. That commi
 
 Metadata lists one replica, and `min.insync.replicas` was shown as f+1, so monitors flagged every partition. Listing f+1 replicas fails where a cluster has
 fewer listeners than that. The setting is now shown as 1, and still accepted up to f+1.
+
+## Rare cases, as of 0.6
+
+A Kafka producer may choose its partition before partitions are added, and its record be ordered afterwards. So such a record names its partition outright, and does not rely on a remainder.
+
+Until a deletion is settled, its name is not used again. Changes of it are told to try again, and brokers hold its batches back. If the topic was deleted as empty, a batch brings it back at once. The leader does not wait for a batch that a shard holds behind a gap, since the missing batch may be among those held back. Its broker names its topics instead, and they are brought back.
+
+The root drops settled records, oldest first, when room runs out, and only those with no message in the log. One bit under a hash of the name remains, so that the name's offsets never start from 0 again.
+A conditional name remains in full.
+
+Before format 4 the root listed only names, and the group `__weft_partitions` held partitions and size limits.
+At the first start on this release, the leader moves that group's contents into the root with one command. Until then, nodes build their records from those two.
+
+A node's registration of a topic names its view's version, and creates no topic that was deleted after that. A client's own late request to use a topic does, just as its late message would.

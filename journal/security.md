@@ -110,3 +110,22 @@ one that a leader has written to.
 
 That has a price. A voter that dies in the moment between answering the first survey and taking its seat also counts as lost,
 so at f = 1 one more lost disk before its return needs the operator.
+
+## Rare cases and limits, as of 0.6
+
+Whoever can move a group could count any topic by its lag. So a user with `--group` sees that group's lag only if it may also read, publish
+or watch all the group's topics. It sees a group's topics and Kafka's offsets only that far: the name `__weft_hidden` stands for the rest, and a reset that depends on those is refused.
+
+Raw segments of messages hold every topic, so they need `--read '*'`, and those that hold groups and names need `--admin`. A reader with fewer rights is filtered on a server, and gets neither the index nor any place in a segment.
+
+A key that several nodes share is revoked when the last of them gives it up. After a restore, nodes may take each other's keys. One that first joins with an absent node's key
+leaves its own to that node. A key of the backup that no node has taken stays good until every node has joined or been removed.
+
+Keys are recorded only once every node has been upgraded from release 0.1, so those that were removed or replaced before need `weft admin revoke`.
+
+| What | Limit | At the limit |
+| --- | --- | --- |
+| The handshake | 10 s, and 1 KiB of `HELLO` | Closed |
+| An HTTP connection, until it is admitted to [the API](../docs/http.md#limits) | One request, 12 KiB of headers, and 10 s each to ask, to wait and to read | Closed |
+| What clients have not read | 64 MiB for each connection, and together their shares of the node's memory | Readers take turns, and a client that reads nothing or trickles is closed. So is one whose other answers do not fit |
+| Requests with large answers, on each node | One list of topics, of groups and of users, and 8 descriptions of groups, at a time. 1,024 of each kind wait | Refused for now |

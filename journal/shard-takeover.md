@@ -93,3 +93,7 @@ its election. And a period that was spent on a page of the directory, or on a se
 
 **A test that relied on luck.** `LossRecoveryTest.whatIsStillInAJournalIsNotGivenUp` failed for the same reason. It cut the power with one seed, and expected that some bytes were then in the journals alone. That is so for 5 of 16 seeds,
 and with the other 11 the cluster was rightly ready, with all its data. The test now goes through the seeds until it meets that case, makes all its checks there, and also checks each seed on the way.
+
+## Why a deposed owner's checkpoint is good
+
+An owner's tables run ahead of what has committed. So it stores a checkpoint only once the last slice in it has been granted. Such a checkpoint is good whoever wrote it, even a deposed owner.

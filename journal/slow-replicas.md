@@ -99,3 +99,17 @@ with the publisher of fcae3e0.
 - A writer is connected to its spares' replicas too.
 - A detour gives up a rack only for an overdue chunk. If one whole rack is always over twice as slow as the others, a writer will keep trying its brokers in turn, at doubling pauses. That is reasoned, not measured.
 - With f = 1 the only other copy is the local one, which is no rival. There only hedges that win can convict.
+
+## The states of a replica, as of 0.6
+
+| A replica is | When | The writer |
+| --- | --- | --- |
+| Late | It is behind the other replicas now | Sends new records by the detour |
+| Avoided | It has cost much time in all | Leaves it out of new segments for a while, and for longer each time |
+| Down | It refuses appends, is full, drops the connection or stays silent | Uses it again only once it says that it has room |
+
+To tell a frozen replica from a long queue, the writer probes it on a separate connection. A detour keeps the copies in as many racks as before, or in two if the record is overdue. If a whole rack falls silent and two others are left, the writer leaves it out at once, ahead of the root's verdicts.
+
+For placement, machines that are down still count, because a failure must not make new data less safe. Writers do not spread in a small cluster or on one host, where all copy sets would share the same links.
+
+A reader asks the next replica as well if the first stays silent. A replica whose answer is flowing does not count as silent, since the slow link may be the reader's own. Each record's checksum covers its segment and offset as well as its bytes. So the reader notices a record from the wrong place just as it notices a damaged one, and tries another replica.

@@ -35,5 +35,5 @@ A store becomes the cluster's once most sequencers and archivers name it. Until 
 They also stand in for one that cannot reach the store. Such nodes read files through the others.
 
 - While the store is away, readers below `local_start` wait. So does a reader that passes over a compacted topic's tombstones or floors, since the log still has their values. The others go on, as do a Kafka consumer's other partitions. The lag of a group that waits is an upper bound.
-- One reader of very many kept topics can need more than a server's [memory for it](../docs/internals/bounds.md#the-archive). It then fails, and is told to read fewer. That takes at least 24 large topics, if all nodes have the same memory and messages are small.
+- One reader of very many kept topics can need more than a server's [memory for it](bounds.md#the-archive). It then fails, and is told to read fewer. That takes at least 24 large topics, if all nodes have the same memory and messages are small.
 - A request fails after 10 s of silence. If a page of the list of files is missing from the store, the archive is stuck until it is back, or an operator recovers.

@@ -86,3 +86,23 @@ The prototype was measured on another machine, where 0.5 cost half as much, so i
 
 A head is one more crossing of a link, and its rest adds up to 10 ms. A slow broker holds up all of a stripe's topics. One hot slot cannot be split.
 Readers with `keyShare` have every nth slot, so a head that serves them takes in all slots.
+
+## Who reads which way, as of 0.6
+
+| The reader | Its path |
+| --- | --- |
+| Has limited rights, or a [quota](../docs/quotas.md) on reads | A subscription, because a server must enforce those |
+| Reads everything, and there are relays | A subscription |
+| Has a filter, and another wants the same messages | A subscription, if there are relays or its batches are small |
+| Is one of five or more that want the same, or of nine that want the whole log | A subscription, unless each takes so much that every broker would be a head for only a few |
+| Any other | Direct |
+
+A topic's readers meet at the first server in its rank. If they are too much for one, the topic is cut into ranges of slots, which go to the next servers in rank. So a head takes in only its own slots, however many groups share them.
+Readers with equal filters move together, further down the rank, when their server has well over its share. They get several heads only if they are too much for one.
+A server whose readers get the log later than others, or keep away from it, counts as smaller for some minutes.
+
+Messages keep their publishers' checksums all the way. If a publisher wrote a wrong one for a message of an intact batch, the server corrects it, so that filtered and unfiltered readers see the same.
+
+A batch that cannot be fetched holds up only the readers that need it, because the others then get stripes of their own. The relays' tree for the whole log is different for each range, so every relay has its turn at the top. A relay whose parent is silent from the start reads that range from the brokers too.
+
+Naming a rack works only if the rack has a copy of most segments, so it has no effect in a cluster with many small racks.

@@ -72,3 +72,19 @@ topic's rows, and every question about slots or bytes would have to ask several.
 
 `IndexCheck` holds random lookups against a list of every message, in each seed of the general simulation. 1,100 seeds passed while this was built.
 Without the stop at empty epochs, 7 seeds of 8 fail.
+
+## Where offsets are positions, as of 0.6
+
+| Event | Numbered by position | The index |
+| --- | --- | --- |
+| An upgrade | Everything, until the indexers have caught up | Reads the older batches once. Kafka's clients do not wait for that |
+| A name is used again whose deleted topic the root has forgotten | Everything before | Counts the new topic from nothing |
+| A recovery gives up segments | From the first lost message, or else the last one, to the log's end | Counts again from the log's start |
+| A forced trim | From the old start to the log's end | Counts again from the new start, and assumes that every partition has lost something |
+| A recovery gives up the sample at the log's start | All that is kept | The same |
+
+A restore or a recovery of the root needs no such stretch, because the samples that the root refers to fit its log.
+
+The two most common lookups need no replay. A partition's end is always at hand. And the indexer notes the count before each recent batch, which is the offset in a Kafka producer's answer. A question can ask for a *fresh* answer. The indexer then first learns the log's end from the root, and counts up to it, so the answer covers everything that was acknowledged.
+
+A sample at a new start would mean reading old digests from the disks. So all indexers sample at the same round positions, and retention on a busy log trims only there.

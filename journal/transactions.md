@@ -85,3 +85,15 @@ Not tried: sending the commit before the last batch is staged, and applying a gr
 ## Checks
 
 `spec/transactions.pml` has ten guards, and finds a bug without each. `weft-testing/simulate --transactions` runs a pool of workers amid random faults, and the product simulation has two transactors among its other writers, and one transaction that is left open.
+
+## Rare cases, as of 0.6
+
+- A batch leaves when it is full, at the commit, or after 100 ms. With a timeout over 14 minutes it waits longer, so that a trickle takes at most a quarter of the 32,768.
+- The timeout counts from the first stored batch. It may be late, and is never early.
+- `lastCommit()` also counts a commit without messages, which has -1 as its first position.
+- With `countDeliveries`, messages that come again after an abort count as handed out again.
+- After an abort, a segment that holds nothing else is deleted within seconds. Aborted bytes in other segments stay until those are trimmed.
+- The entry of a batch with several topics has only a bit for each 64th of the ids. So the deletion of about one topic in 30 aborts a transaction that publishes to two others and stays open for 5 s.
+- A pinned segment closes as usual, but with an infinite mark, and a commit may still refer to it. The last unpin gives it its real mark, or deletes it if that is below the log's start. Brokers delete copies by their own note of the mark, and ask again each second about infinite ones. Marks only fall, so a stale note is safe.
+- A commit can raise the mark far above the segment's other batches. So `retention.bytes` ages such a segment by the log's last position when it closed (`ClosedSegments.age`). A trim past that leaves it on disk and [uncounted](../docs/internals/disk-space.md#retention), until one passes its mark.
+- A new history drops all pins, in the entry that ends every generation. Each shard then aborts the transactions of earlier epochs, before it takes a request.

@@ -102,3 +102,11 @@ and read those classes decompiled. The native code of epoll and of BoringSSL was
   other bytes. Their checksums cover segment and offset, so the reader refuses them, and it may read every topic anyway.
 - Half-closed sockets are closed. A client that shuts its output down gets no further answer, over HTTP too.
 - `close()` does not wait for a full socket to drain. A connection may break at any point, so nothing relies on that.
+
+## Three reasons, as of 0.6
+
+Reading comes before timers, so a loop that was held up sees its peers' heartbeats before it times them out.
+
+One loop accepts sockets, and takes them through TLS and [the handshake](../docs/protocol.md#the-handshake). Only then does a connection move to the loop that serves it, so handshakes do not delay messages.
+
+The root keeps the users, and each node keeps a copy. A node denies credentials that its copy lacks only after it has asked the root again, so a new token works at once on every node.

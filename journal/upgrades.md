@@ -16,3 +16,7 @@ Only the last was built. A member that is down holds the upgrade up. Ignoring it
 
 **Tags.** A record's tag was the hash of its name, so renaming one changed the format. Each now states its number, which is that hash. A record
 without one fails at first use. The fuzzer found one such use, its own: it sent replies as notices.
+
+## Two reasons, as of 0.6
+
+The command that raises the format names the incarnations that the leader saw, and does nothing if one has restarted since, perhaps on the old release. A cluster of format 1 or 2 is raised before its first leader answers anyone, because nodes of those releases cannot connect at all.

@@ -115,3 +115,9 @@ Two runs killed and paused nodes, and eight upgraded some or all from 0.3. No re
 - All readers paused for 5 to 7 s once, in a run that paused a voter before a restarted one had its seat again.
 
 `KafkaOffsetsTest` once bounded a producer's extra wait by exactly one round trip, 2 ms. Over 1,501 sends it was 2.0 to 2.4 ms at 3fb06fa0, and is 2.1 to 2.3, so that bound had held by luck.
+
+## Limits of direct reads, as of 0.6
+
+Fetching a push that is only late would double the load on a full link. So the reader first waits, and waits longer whenever a push has beaten its fetch. If pushes flow and still miss a long wait, it stops them until it keeps up again.
+
+A reader cannot check that a filter has left out only what it should.

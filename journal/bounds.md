@@ -1,7 +1,7 @@
-# Bounds
+# What bounds each queue and table?
 
-Every queue and table in a node has a bound, and a stated behaviour when it is reached. This page lists the internal ones, for looking up.
-[Memory](../memory.md) has the shares of memory that many of them draw on, and each feature's page has the limits that users meet.
+Every queue and table in a node has a bound, and a stated behaviour when it is reached. This page lists the internal ones as of 0.6.
+[Memory](memory.md#every-share-as-of-06) has the shares of memory that many of them draw on, and each feature's page has the limits that users meet.
 
 ## Brokers
 
@@ -32,7 +32,7 @@ Every queue and table in a node has a bound, and a stated behaviour when it is r
 | Streams of Kafka's transactional producers | That share, and 16,384 in a bucket | The transaction is aborted |
 | Offsets that groups hold for Kafka's transactions | 1 MiB in a bucket | The commit of offsets is refused |
 | Commits that groups hold for transactions | One for each member, and 1 MiB in a bucket | The transaction is aborted |
-| All of those in one shard | Its part of the node's [memory](../memory.md), which `ShardMemory` works out | As above |
+| All of those in one shard | Its part of the node's [memory](../docs/memory.md), which `ShardMemory` works out | As above |
 | Checkpoints being stored | 8 | The step is skipped until the next round |
 | Slices without a grant | 16 proposed, and 32 in all | `NOT_NOW` |
 | Kept outcomes of temporary names' earlier publishers | 8 for each, 1,024 for a name, and 65,536 for a bucket | The oldest go |
@@ -57,7 +57,7 @@ Every queue and table in a node has a bound, and a stated behaviour when it is r
 | Status requests waiting at one node | 1,024 | Refused as unavailable |
 | Reports that list every member, waiting at the leader | 500 ms of them | The status says that too many nodes are asking |
 | Changes of the view that wait for a slow node | The connection's buffer | Skipped, and caught up later |
-| Shards | 256, and what the [file descriptors](../memory.md#file-descriptors) allow | Refused |
+| Shards | 256, and what the [file descriptors](../docs/memory.md#file-descriptors) allow | Refused |
 | Uncommitted entries; waiting read barriers | 1,024; 65,536 | Refused |
 | Epochs that wait to be stored | Their share of the leader's memory, or 128 MiB | Nothing is granted |
 | Nodes that are listed as slow | f, and one more for each 16 members | No further one is listed |
@@ -74,7 +74,7 @@ A voter keeps its last snapshot and the log since in memory, and their file must
 
 ## Readers, relays and groups
 
-[Reads](reads.md) explains windows, pushes and the shared tail.
+[Reads](../docs/internals/reads.md) explains windows, pushes and the shared tail.
 
 | What | Bound | At the bound |
 | --- | --- | --- |
@@ -85,11 +85,11 @@ A voter keeps its last snapshot and the log since in memory, and their file must
 | Filters on a node | Its share of memory, and 16 for each fetching connection | Refused, and the reader goes elsewhere |
 | A reader's entries | A sixteenth of `bufferBytes`, plus a frame | It gives no credit |
 | Fetches of one client loop | 8 MiB, plus a window for each reader | Windows wait, and grow |
-| A subscription on a server | Its filter, and 24 KiB of [`filters`](../memory.md) if it has one | Refused as unavailable. With no credit or a full socket it holds no bytes, and waits its turn |
+| A subscription on a server | Its filter, and 24 KiB of [`filters`](../docs/memory.md) if it has one | Refused as unavailable. With no credit or a full socket it holds no bytes, and waits its turn |
 | Subscriptions on a connection | 8,192 | Refused as unavailable |
 | A head's blocks | `relay.cache.bytes` in 512 stripes, and 30 s unused | The least recently used goes |
-| A head's gatherings | 256, each reading up to 16 MiB ahead. Together they keep within [`feed_reads`](../memory.md) | An idle one is closed, or the demand waits 100 ms |
-| Groups of one bucket | 1 MiB, counting 16 KiB for each plus its topics and offsets. A shard's also keep within its part of [`groups`](../memory.md) | Refused as full |
+| A head's gatherings | 256, each reading up to 16 MiB ahead. Together they keep within [`feed_reads`](../docs/memory.md) | An idle one is closed, or the demand waits 100 ms |
+| Groups of one bucket | 1 MiB, counting 16 KiB for each plus its topics and offsets. A shard's also keep within its part of [`groups`](../docs/memory.md) | Refused as full |
 | A page of a list of groups | The buckets that take its names past 128 Ki characters | The client asks for the next |
 | A member's waiting commits | One for each generation and set of slots, with the callers of the last 15 s | A later one takes its place |
 | A member's passes | 64, each with 16,384 values of `position()` | The oldest are merged, which can repeat messages and skips none |
@@ -104,7 +104,7 @@ A voter keeps its last snapshot and the log since in memory, and their file must
 | Ranges under way for the same topics | 256 | None is cut |
 | Edits in the root; files to delete | 1,024; 2,048 | No job begins that would add more |
 | Holds | 1,024 | Backups are refused |
-| A server's cache of expanded blocks | [`archive_cache`](../memory.md), 512 MiB, and 30 s with no read | The least recently used go |
+| A server's cache of expanded blocks | [`archive_cache`](../docs/memory.md), 512 MiB, and 30 s with no read | The least recently used go |
 | Blocks that reads are using | A third of that, or one read | Reads wait in order |
 | One read's blocks: a section for each of its kept topics | The whole share, or 64 MiB | It fails, and says to read fewer topics |
 | Reading ahead | A third of the cache for all readers, and 48 requests | It reads less ahead |
@@ -117,10 +117,10 @@ A voter keeps its last snapshot and the log since in memory, and their file must
 | What | Bound | At the bound |
 | --- | --- | --- |
 | A connection's unanswered requests | 64 | It is not read |
-| A loop's requests; its published batches; its unsent responses | 64 MiB each, or its part of [the share](../memory.md) | Requests wait unread; batches wait; fetches get one record of up to 64 KiB, or wait |
+| A loop's requests; its published batches; its unsent responses | 64 MiB each, or its part of [the share](../docs/memory.md) | Requests wait unread; batches wait; fetches get one record of up to 64 KiB, or wait |
 | A loop's unanswered produce requests | What it has lately stored in 2 s, and 4 MiB at least | Requests wait unread. `RequestQueue` gives connections equal bytes. On an idle connection a request of up to 2 KiB passes, or 64 KiB if it stores nothing |
-| A loop's requests that are arriving | The [tiers](transport.md#flow-control) of other clients, so slow producers get only a part of the memory | Requests wait unread |
-| A request that has begun to arrive, or a response | The [pace](transport.md#flow-control) of other clients, while others wait for the memory. A request may stand still for 60 s otherwise | The connection is closed |
+| A loop's requests that are arriving | The [tiers](../docs/internals/transport.md#flow-control) of other clients, so slow producers get only a part of the memory | Requests wait unread |
+| A request that has begun to arrive, or a response | The [pace](../docs/internals/transport.md#flow-control) of other clients, while others wait for the memory. A request may stand still for 60 s otherwise | The connection is closed |
 | A fetch | 16 MiB, and 30 s. Once half of the memory for responses is spent: what its client has shown that it takes in 250 ms, and 64 KiB at least | It is answered |
 | The cache | `kafka.cache.bytes` | The oldest blocks go, down to one for each place. All go when nothing has been read for 5 s |
 | Places in the log that are being read | 4 to 32 | They take turns of at least 500 ms |
