@@ -53,6 +53,11 @@ final class Delays {
         long probedNs;
         State state = State.IDLE;
 
+        /** Whether a pulse has come since it was last due for an echo, and whether any was late. */
+        boolean pulsed;
+
+        boolean pulsedLate;
+
         void add(long sampleNs) {
             samplesNs[count++ % SAMPLES] = sampleNs;
         }
@@ -109,6 +114,26 @@ final class Delays {
                         }
                     });
         }
+    }
+
+    void onPulse(String address, long lateNs) {
+        Server server = servers.get(address);
+        if (server != null) {
+            server.pulsed = true;
+            server.pulsedLate |= lateNs > MARGIN_NS;
+        }
+    }
+
+    /** Ask when an echo is due. Pulses stand in for it if they show that nothing has changed since a fresh and quick one. */
+    boolean needsNoEcho(String address) {
+        Server server = servers.get(address);
+        if (server == null) {
+            return false;
+        }
+        boolean steady = server.pulsed && !server.pulsedLate;
+        server.pulsed = false;
+        server.pulsedLate = false;
+        return steady && loop.nowNs() - server.probedNs < FRESH_NS - 2 * PERIOD_NS && !mayBeSlow(address);
     }
 
     private void add(String address, Server server) {

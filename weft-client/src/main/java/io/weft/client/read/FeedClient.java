@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
+import io.weft.protocol.feed.FeedMessages.Pulse;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class FeedClient {
     private static final long AVOID_NS = 5_000_000_000L;
 
+    /** By how much two clocks may part between pulses. */
+    private static final long DRIFT_NS = Delays.PERIOD_NS / 2000;
+
     private final Loop loop;
     private final Map<Endpoint, Link> links = new LinkedHashMap<>();
     private final Sessions sessions;
@@ -39,6 +43,7 @@ public final class FeedClient {
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
+                .onNotice(Pulse.class, this::onPulse)
                 .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
         this.slow = new SlowRelays(loop, this::leave);
@@ -107,7 +112,8 @@ public final class FeedClient {
 
     Link linkTo(Endpoint server) {
         links.values().removeIf(link -> !link.session.isOpen());
-        return links.computeIfAbsent(server, unused -> link(sessions.to(server)));
+        return links.computeIfAbsent(
+                server, unused -> sessions.to(server).attachment(session -> new Link(session, server.address())));
     }
 
     void close() {
@@ -125,6 +131,16 @@ public final class FeedClient {
         }
     }
 
+    private void onPulse(Session session, Pulse pulse) {
+        Link link = link(session);
+        long offsetNs = loop.nowNs() - pulse.sentNs();
+        link.quickestNs = link.hasPulsed && offsetNs - link.quickestNs > 0
+                ? link.quickestNs + Math.min(offsetNs - link.quickestNs, DRIFT_NS)
+                : offsetNs;
+        link.hasPulsed = true;
+        slow.onPulse(link.server, offsetNs - link.quickestNs);
+    }
+
     private static void failAll(Link link, Failure cause) {
         List.copyOf(link.pulls.keySet()).forEach(pull -> fail(link, pull, cause));
     }
@@ -137,7 +153,7 @@ public final class FeedClient {
     }
 
     private static Link link(Session session) {
-        return session.attachment(Link::new);
+        return session.attachment(unused -> new Link(session, ""));
     }
 
     /** A session with its open pulls. */
@@ -146,7 +162,15 @@ public final class FeedClient {
         final Map<Integer, Pull> pulls = new LinkedHashMap<>();
         long frames;
 
-        Link(Session session) {
+        private final String server;
+
+        /** The difference of the two clocks, as the quickest recent pulse has shown it. */
+        private long quickestNs;
+
+        private boolean hasPulsed;
+
+        Link(Session session, String server) {
+            this.server = server;
             this.session = session;
         }
     }

@@ -65,6 +65,11 @@ final class SlowRelays {
         }
     }
 
+    /** A pulse has come, so much later than the quickest. */
+    void onPulse(String server, long lateNs) {
+        delays.onPulse(server, lateNs);
+    }
+
     void close() {
         ring = List.of();
         sessions.close();
@@ -84,6 +89,7 @@ final class SlowRelays {
         // A reader may be stalled while a suspect is undecided.
         long periodNs = resting().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
+        awaited.removeIf(delays::needsNoEcho);
         suspects.addAll(awaited);
         if (suspects.stream().anyMatch(delays::mayBeSlow)) {
             for (int left = WITNESSES; left > 0; left--) {

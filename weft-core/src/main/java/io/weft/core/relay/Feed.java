@@ -28,6 +28,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,12 +115,15 @@ public final class Feed {
                         Stream.concat(Stream.of(own), senders.stream().limit(isRelay ? count : 0))
                                 .toList())
                 .head;
+        AtomicBoolean lossy = new AtomicBoolean();
         List<Host.Lane> lanes = new ArrayList<>();
         for (Cluster sender : senders) {
             Loop loop = sender.loop();
-            FeedLane lane =
-                    new FeedLane(loop, head, filters, new Throttle(loop, host.accounts(), Direction.READ), sentBytes);
-            Consumer<Reply<Done>> answer = isRelay ? new LossProbe(sender)::answer : reply -> reply.send(new Done());
+            LossProbe probe = new LossProbe(sender, lossy);
+            Pulses pulses = new Pulses(loop, () -> !lossy.get());
+            Throttle quotas = new Throttle(loop, host.accounts(), Direction.READ);
+            FeedLane lane = new FeedLane(loop, head, pulses, filters, quotas, sentBytes);
+            Consumer<Reply<Done>> answer = isRelay ? probe::answer : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
             InterestTable interests = new InterestTable(
                     filters,

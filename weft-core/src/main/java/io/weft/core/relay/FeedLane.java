@@ -17,6 +17,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.ThrottledTask;
 import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -54,6 +55,7 @@ final class FeedLane {
 
     private final Loop loop;
     private final Cohorts cohorts;
+    private final Pulses pulses;
     private final MemoryShare filters;
     private final Throttle quotas;
     private final Counter sentBytes;
@@ -61,9 +63,10 @@ final class FeedLane {
     private long beats;
     private long turns;
 
-    FeedLane(Loop loop, Head head, MemoryShare filters, Throttle quotas, Counter sentBytes) {
+    FeedLane(Loop loop, Head head, Pulses pulses, MemoryShare filters, Throttle quotas, Counter sentBytes) {
         this.loop = loop;
         this.cohorts = new Cohorts(loop, head);
+        this.pulses = pulses;
         this.quotas = quotas;
         this.filters = filters;
         this.sentBytes = sentBytes;
@@ -170,6 +173,7 @@ final class FeedLane {
         long spokenBeat;
 
         long waitingBeat;
+        long pulseRound;
     }
 
     /** One open pull. */
@@ -375,7 +379,11 @@ final class FeedLane {
         /** Begins the frame that covers all up to the pull's position, and charges for it. */
         private ByteBuf header(int items, int itemBytes) {
             spokenBeat = beats;
-            peer(session).spokenBeat = beats;
+            Peer peer = peer(session);
+            peer.spokenBeat = beats;
+            if (items > 0 && beating.size() > ThrottledTask.FEW) {
+                peer.pulseRound = pulses.precede(session, peer.pulseRound);
+            }
             ByteBuf frame = session.connection().frame(FrameType.CHUNK, Chunks.HEADER_BYTES);
             Chunks.writeHeader(frame, new Chunks.Header(open.pull(), sentPosition, position, items));
             sentBytes.increment(itemBytes + Chunks.HEADER_BYTES);

@@ -13,6 +13,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +32,15 @@ final class LossProbe {
     private static final int MEMORY_TICKS = 200;
 
     private final Cluster cluster;
+    private final AtomicBoolean lossy;
     private final Sessions sessions;
     private final List<Peer> peers = new ArrayList<>();
     private long ticks;
     private int ticksLeft;
 
-    LossProbe(Cluster cluster) {
+    /** It keeps {@code lossy} up to date for the relay's other loops. */
+    LossProbe(Cluster cluster, AtomicBoolean lossy) {
+        this.lossy = lossy;
         this.cluster = cluster;
         this.sessions = new Sessions(cluster.loop(), new Routes());
     }
@@ -47,11 +51,15 @@ final class LossProbe {
             cluster.loop().schedule(TICK_NS, this::tick);
         }
         ticksLeft = MEMORY_TICKS;
-        if (peers.stream().filter(peer -> ticks < peer.lossyUntil).count() > PEERS / 2) {
+        if (isLossy()) {
             reply.fail(new Failure(Failure.Code.UNAVAILABLE, "this relay is losing packets"));
         } else {
             reply.send(new Done());
         }
+    }
+
+    private boolean isLossy() {
+        return peers.stream().filter(peer -> ticks < peer.lossyUntil).count() > PEERS / 2;
     }
 
     private void tick() {
@@ -59,6 +67,7 @@ final class LossProbe {
             choosePeers();
         }
         peers.forEach(Peer::tick);
+        lossy.set(ticksLeft > 1 && isLossy());
         if (--ticksLeft > 0) {
             cluster.loop().schedule(TICK_NS, this::tick);
         }

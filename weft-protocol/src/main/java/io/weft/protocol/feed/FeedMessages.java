@@ -105,6 +105,15 @@ public final class FeedMessages {
             @Added String server,
             @Added boolean alone) {}
 
+    /**
+     * A crowded server puts these before some of its frames, while it runs on time. As long as they also come on time, a reader of
+     * release 6 spares it most echoes.
+     *
+     * @param sentNs by the server's own clock, so only differences mean anything
+     */
+    @Tag(0x7C51E2A4)
+    public record Pulse(long sentNs) {}
+
     @Tag(0x2E87F4B9)
     public record DropInterest(int reader) {}
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.Traffic;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay, or the node that gives a reader its entries, turns slow and stays alive. Neither holds a copy or a vote. */
 class SlowSourceTest {
@@ -47,6 +50,33 @@ class SlowSourceTest {
         assertThat(deliveryP99Ns(scene, app, 4_000)).isLessThan(usualNs * 3 / 2);
         scene.stopLoad();
         scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+    }
+
+    /** A crowd sends few echoes, since the frames show that its relay is well. It must leave a slow one as soon all the same. */
+    @ParameterizedTest
+    @ValueSource(strings = {"delay", "loss", "link", "processor"})
+    void aCrowdThatSparesItsEchoesLeavesAsSoon(String fault) {
+        Scene scene = new Scene(3, 4).valueBytes(1024);
+        scene.cluster.set("relay.threads", "1");
+        scene.start().cluster.world().network().setDelay(Duration.ofNanos(500_000));
+        List<App> apps = IntStream.range(0, 6)
+                .mapToObj(i ->
+                        scene.app("app-" + i, reader -> reader.keyShare(0, 2).useRelays(true)))
+                .toList();
+        SimMachine slow = busiestRelay(scene, Service.FEED);
+        Traffic traffic = scene.cluster.clientMachine("app-0").traffic();
+        long bytesBefore = traffic.bytesSent(Service.FEED);
+        long usualNs = deliveryP99Ns(scene, apps.get(0), 2_000);
+        assertThat(traffic.bytesSent(Service.FEED) - bytesBefore).isLessThan(80);
+
+        slowDown(scene, slow, fault, 6 * 200_000);
+        scene.run(1_000);
+
+        for (App app : apps) {
+            assertThat(deliveryP99Ns(scene, app, 700)).isLessThan(usualNs * 3 / 2);
+        }
+        scene.stopLoad();
+        apps.forEach(app -> scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0));
     }
 
     /** Null if the readers take nothing of this service from a relay. */
