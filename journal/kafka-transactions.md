@@ -34,7 +34,7 @@ Refusing all repeats was not enough: when one partition of a send is refused onc
 
 **A wrong guess:** that `AddPartitionsToTxn` need store nothing. Three of the simulation's first six seeds had a producer give up its first batch and abort through another listener. The shard saw no open transaction, took that for an abort after the last commit, and refused it, which ends a producer.
 Accepting such aborts would tell a client that aborts after an unanswered commit that it had succeeded. So the beginning is stored, except for Java's client, which throws before it sends such an abort.
-A delayed beginning can still hide that conflict from another client. It takes a held request, a lost answer and an abort after a commit together.
+A delayed beginning [hid that conflict](bugs/kafka-late-beginning-hides-commit.md) until it too acted under a number. A delayed opening [needed the same](bugs/kafka-late-opening-fences-own-producer.md).
 
 ## Offsets
 

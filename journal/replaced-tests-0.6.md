@@ -149,5 +149,5 @@ Somebody other than its author read each change.
 | Its operator | Asserts that a switch to tighter limits is refused, lifts them, and switches | Accepted. No seed now switches back with limits in force |
 | `LateCopiesTest` | The standby's three commands have their case in `SwitchAndPromotionTest` | Accepted |
 | Two tests that Kafka's transactions are refused | One now uses a bad id, and the other lost a line | Accepted |
-| The simulated Kafka listener | It sees that a producer has closed its connection. Seed 4 had a held `InitProducerId` fence its own producer | **Less strict.** The close overtakes the held request, which TCP's cannot. No seed can now show that fence, which costs no data and is a known issue. The close should follow the request |
+| The simulated Kafka listener | It sees that a producer has closed its connection. Seed 4 had a held `InitProducerId` fence its own producer | **Less strict,** since the close overtook the held request. So it is undone, and [the fence is fixed](bugs/kafka-late-opening-fences-own-producer.md) |
 | `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, [one as expected to fail](bugs/own-zone-slow-on-uneven-links.md) |

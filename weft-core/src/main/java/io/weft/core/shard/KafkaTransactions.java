@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.weft.core.context.TransactionRequests.OpenAs;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.transaction.AbortCause;
@@ -50,6 +51,8 @@ final class KafkaTransactions {
     private final TransactorJournal journal;
     private final Transactions transactions;
     private final long firstId;
+    private final Loop loop;
+    private final long startNs;
 
     KafkaTransactions(
             SequencerContext context,
@@ -62,6 +65,8 @@ final class KafkaTransactions {
         this.journal = journal;
         this.transactions = transactions;
         this.firstId = context.firstIdentity();
+        this.loop = context.loop();
+        this.startNs = loop.nowNs();
     }
 
     /** It waits for the last commit to be settled, so that the new producer's consumer finds those offsets. */
@@ -87,7 +92,7 @@ final class KafkaTransactions {
         } else if (!earlier.isSettled()) {
             reply.fail(Transactions.UNSETTLED);
         } else if (!isRunning && earlier.epoch() != request.replaces()) {
-            reply.send(state(Verdict.STALE, earlier));
+            reply.send(stale(earlier, earlier.openedNs));
         } else {
             if (earlier.open) {
                 journal.abort(earlier, AbortCause.REOPENED);
@@ -100,6 +105,10 @@ final class KafkaTransactions {
         withUsable(request, reply, (transactor, producer) -> {
             if (!request.records()) {
                 reply.send(state(Verdict.DONE, transactor));
+                return;
+            } else if (!producer.begun && !transactor.open && request.number() != transactor.number) {
+                // It would hide from an abort that the last transaction was committed, and the other way round.
+                reply.send(stale(transactor, transactor.endedNs));
                 return;
             } else if (!producer.begun) {
                 journal.record(transactor, new TransactorChange.Begun(transactor.epoch()));
@@ -123,7 +132,7 @@ final class KafkaTransactions {
                 stream = journal.openStream(transactor, request.partition(), sequence);
                 transactions.touch(transactor);
                 OpenedStream opened = new OpenedStream(stream.identity, sequence, stream.stagedIn(transactor.number));
-                answer(reply, state(Verdict.DONE, transactor, opened));
+                answer(reply, state(Verdict.DONE, transactor, 0, opened));
             }
         });
     }
@@ -173,6 +182,7 @@ final class KafkaTransactions {
             reply.send(state(Verdict.STALE, transactor));
         } else if (!request.commit()) {
             transactions.touch(transactor);
+            transactor.endedNs = loop.nowNs();
             journal.abort(transactor, AbortCause.ASKED);
             journal.record(transactor, new TransactorChange.Resumed(transactor.epoch()));
             answerLast(transactor, request, reply);
@@ -180,6 +190,7 @@ final class KafkaTransactions {
             answer(reply, state(Verdict.ABORTED, transactor));
         } else if (transactor.isSettled()) {
             transactions.touch(transactor);
+            transactor.endedNs = loop.nowNs();
             journal.commit(transactor, List.copyOf(transactor.requireProducer().groups));
             answerLast(transactor, request, reply);
         } else {
@@ -221,6 +232,7 @@ final class KafkaTransactions {
                         goesOn ? Objects.requireNonNull(had).epoch() + 1 : 0,
                         claim.producerId(),
                         claim.epoch()));
+        opened.openedNs = loop.nowNs();
         transactions.touch(opened);
         answer(reply, state(Verdict.DONE, opened));
     }
@@ -299,19 +311,24 @@ final class KafkaTransactions {
     }
 
     private static ProducerState state(Verdict verdict, Transactor transactor) {
-        return state(verdict, transactor, null);
+        return state(verdict, transactor, 0, null);
     }
 
-    private static ProducerState state(Verdict verdict, Transactor transactor, @Nullable OpenedStream stream) {
+    private ProducerState stale(Transactor transactor, long sinceNs) {
+        return state(Verdict.STALE, transactor, loop.nowNs() - Math.max(startNs, sinceNs), null);
+    }
+
+    private static ProducerState state(Verdict verdict, Transactor transactor, long ageNs, @Nullable OpenedStream stream) {
         KafkaProducer producer = transactor.producer;
         return producer == null
-                ? new ProducerState(verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, null, null)
+                ? new ProducerState(verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, ageNs, null, null)
                 : new ProducerState(
                         verdict,
                         producer.named.producerId(),
                         producer.named.epoch(),
                         transactor.id(),
                         producer.aborts,
+                        ageNs,
                         transactor.aborted,
                         stream);
     }

@@ -42,6 +42,12 @@ final class Transactor {
 
     // Soft state, which starts afresh with each owner.
     long unrecordedAgeNs;
+
+    /** When this owner last gave a Kafka producer an epoch, if it has. */
+    long openedNs = Long.MIN_VALUE;
+
+    /** Likewise, when it last ended a transaction at that producer's request. */
+    long endedNs = Long.MIN_VALUE;
     /** At this age it is aborted, so that a deletion of topics can end. It is 0 if none waits for it. */
     long awaitedUntilNs;
 

@@ -56,6 +56,9 @@ import org.slf4j.LoggerFactory;
  * <p>Kafka's requests name no transaction, so one that was held up could end the next. Here each acts under the number that its connection
  * was last told, or 0. If that is not the open transaction's, it is refused and the connection is told the number. A client that still
  * means it sends it again. So the connection that began a transaction is never refused, as kafkajs needs.
+ *
+ * <p>An opening or a beginning also goes ahead if the epoch or transaction is older than its connection's last answer. It was sent
+ * after that, so its own repeat cannot have led there.
  */
 public final class TransactionSession {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionSession.class);
@@ -72,6 +75,11 @@ public final class TransactionSession {
     private final Holder holder;
     private final Map<Claim, Told> told = new LinkedHashMap<>(0);
     private long connection;
+
+    /** When the shard last answered, or else when the connection was made. The next request is sent after that. */
+    private long answeredNs;
+
+    private boolean hasAnswered;
     private String loggedCause = "";
 
     /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. The topics are fresh by then. It may complete on any thread. */
@@ -85,6 +93,7 @@ public final class TransactionSession {
         long number;
         boolean begun;
         long numberForOffsets = -1;
+        long numberToBegin;
     }
 
     public TransactionSession(Loop loop, Weft weft, TopicTable topics, Holder holder) {
@@ -92,6 +101,7 @@ public final class TransactionSession {
         this.weft = weft;
         this.topics = topics;
         this.holder = holder;
+        this.answeredNs = loop.nowNs();
     }
 
     /** Null if the request is not one of those. A refusal is thrown as one of Kafka's exceptions, or fails the result. */
@@ -116,7 +126,7 @@ public final class TransactionSession {
         }
         Claim claim = Verdicts.claim(user, request.transactionalId(), request.producerId(), request.producerEpoch());
         long charged = user.mayAll(Principal.Right.ADMIN) ? 0 : user.id();
-        return open(caller, new InitProducer(claim, charged, random(), 0, timeoutMs))
+        return open(caller, new InitProducer(claim, charged, random(), 0, timeoutMs), answeredNs)
                 .thenApply(state -> {
                     require(claim, state, fenced(caller, FIRST_FENCED_INIT_VERSION));
                     return new InitProducerIdResponseData()
@@ -125,17 +135,24 @@ public final class TransactionSession {
                 });
     }
 
-    /** It replaces only an epoch that was seen while its client still waited, so one that was given up fences no later producer. */
-    private CompletableFuture<ProducerState> open(Caller caller, InitProducer attempt) {
+    private CompletableFuture<ProducerState> open(Caller caller, InitProducer attempt, long sentAfterNs) {
         return ask(attempt).thenCompose(state -> {
-            if (state.verdict() != Verdict.STALE || !caller.isAwaited().getAsBoolean()) {
+            if (!isStaleButTimely(caller, state, sentAfterNs)) {
                 return completedFuture(state);
             }
             long replaces = current(state).epoch();
             return open(
                     caller,
-                    new InitProducer(attempt.claim(), attempt.user(), attempt.nonce(), replaces, attempt.timeoutMs()));
+                    new InitProducer(attempt.claim(), attempt.user(), attempt.nonce(), replaces, attempt.timeoutMs()),
+                    sentAfterNs);
         });
+    }
+
+    /** A listener that was paused has accepted the connection late, so its close counts too. */
+    private boolean isStaleButTimely(Caller caller, ProducerState state, long sentAfterNs) {
+        return state.verdict() == Verdict.STALE
+                && state.ageNs() > loop.nowNs() - sentAfterNs
+                && caller.isAwaited().getAsBoolean();
     }
 
     /** Nothing is stored, since a transaction's batches say where it writes. */
@@ -168,7 +185,7 @@ public final class TransactionSession {
             allowed.forEach(result -> result.setPartitionErrorCode(Errors.OPERATION_NOT_ATTEMPTED.code()));
             return completedFuture(response);
         }
-        return begin(caller, claim).thenApply(begun -> response);
+        return begin(caller, claim, true).thenApply(begun -> response);
     }
 
     private CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(
@@ -176,24 +193,39 @@ public final class TransactionSession {
         Claim claim = Verdicts.claim(
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         KafkaCoordinator.check(caller, request.groupId());
-        return begin(caller, claim).thenApply(begun -> new AddOffsetsToTxnResponseData());
+        // kafkajs never repeats this one. Its offsets begin the transaction instead.
+        return begin(caller, claim, caller.software() != Software.PERHAPS_KAFKAJS).thenApply(begun -> new AddOffsetsToTxnResponseData());
     }
 
     /**
      * Only a stored beginning tells the abort of a transaction that has nothing yet from one that follows an unanswered commit, which must
      * fail. Java's client never sends the latter, and is spared that wait. It also repeats an end, so it is told a number only once in a transaction.
+     *
+     * @param isRepeated whether the client sends it again if it is refused as stale. Otherwise such a one is answered, and not stored
      */
-    private CompletableFuture<Void> begin(Caller caller, Claim claim) {
+    private CompletableFuture<Void> begin(Caller caller, Claim claim, boolean isRepeated) {
         boolean isJava = caller.software() == Software.JAVA;
         if (isJava && toldOf(claim).begun) {
             return completedFuture(null);
         }
-        return ask(new CheckProducer(claim, !isJava)).thenAccept(state -> {
+        Told known = toldOf(claim);
+        long sentAfterNs = answeredNs;
+        // Without a question about versions before it, a first request may have waited for its connection to be accepted.
+        boolean isDated = hasAnswered || caller.software() != Software.PERHAPS_KAFKAJS;
+        CompletableFuture<ProducerState> checked = ask(new CheckProducer(claim, !isJava, known.numberToBegin))
+                .thenCompose(state -> isDated && isStaleButTimely(caller, state, sentAfterNs)
+                        ? ask(new CheckProducer(claim, true, current(state).number()))
+                        : completedFuture(state));
+        return checked.thenAccept(state -> {
+            boolean isStale = state.verdict() == Verdict.STALE;
             if (state.current() != null) {
-                toldOf(claim).number = current(state).number();
-                toldOf(claim).begun = true;
+                known.number = current(state).number();
+                known.numberToBegin = known.number;
+                known.begun = !isStale;
             }
-            require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+            if (isRepeated || !isStale) {
+                require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+            }
         });
     }
 
@@ -243,13 +275,21 @@ public final class TransactionSession {
                         known.number = current(state).number();
                     }
                     require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+                    if (state.current() != null) {
+                        known.numberToBegin = current(state).number();
+                    }
                     return new EndTxnResponseData();
                 });
     }
 
     /** None of these responses has a message, so the log gets the cause, once for a connection's repeats. */
     private CompletableFuture<ProducerState> ask(ProducerRequest<ProducerState> request) {
-        return Gateway.ask(weft, request).exceptionally(thrown -> {
+        return Gateway.ask(weft, request).handle((state, thrown) -> {
+            answeredNs = loop.nowNs();
+            hasAnswered = true;
+            if (thrown == null) {
+                return state;
+            }
             String message = String.valueOf(Futures.cause(thrown).getMessage());
             boolean tooNew = message.contains(Request.TOO_NEW.message());
             if (!message.equals(loggedCause)) {

@@ -58,6 +58,7 @@ public final class ProducerMessages {
     /**
      * @param current the transaction that is open or will be next, if the id has a transactor
      * @param aborts how many the producer has asked for in its epoch
+     * @param ageNs for a stale opening or beginning: that epoch or transaction has been the current one for at least so long
      */
     public record ProducerState(
             Verdict verdict,
@@ -65,10 +66,11 @@ public final class ProducerMessages {
             int epoch,
             @Nullable TransactionId current,
             long aborts,
+            long ageNs,
             @Nullable AbortCause cause,
             @Nullable OpenedStream stream) {
         public static ProducerState of(Verdict verdict) {
-            return new ProducerState(verdict, NO_PRODUCER, -1, null, 0, null, null);
+            return new ProducerState(verdict, NO_PRODUCER, -1, null, 0, 0, null, null);
         }
     }
 
@@ -94,9 +96,10 @@ public final class ProducerMessages {
      * Asks which transaction the producer is beginning.
      *
      * @param records whether that is stored. If not, nothing changes, and an answer that is no refusal may be out of date
+     * @param number storing is stale unless this is the transaction's
      */
     @Tag(0x27D6A05E)
-    public record CheckProducer(Claim claim, boolean records) implements ProducerRequest<ProducerState> {}
+    public record CheckProducer(Claim claim, boolean records, long number) implements ProducerRequest<ProducerState> {}
 
     /**
      * Gives the producer's stream for a partition a new identity, which fences the one before.

@@ -13,6 +13,7 @@ import io.weft.protocol.transaction.HoldOffsets;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.testing.kafka.SimTransactions.Answer;
 import io.weft.testing.kafka.SimTransactions.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +24,9 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No request of one transaction acts on a later one, and no partition changes hands while offsets for it are pending. */
 class LateTransactionRequestsTest {
@@ -65,6 +69,83 @@ class LateTransactionRequestsTest {
         assertThat(desk.texts()).containsExactly("one", "two");
     }
 
+    /** The client has had no answer to its end, and asks for the other. */
+    @ParameterizedTest
+    @CsvSource({"PERHAPS_LIBRDKAFKA, true", "PERHAPS_LIBRDKAFKA, false", "PERHAPS_KAFKAJS, true", "UNNAMED, false"})
+    void aLateBeginningDoesNotHideHowItsTransactionEnded(Software software, boolean committed) {
+        Connection held = connect(1, software);
+        Connection heldOffsets = connect(3, software);
+        Connection used = connect(2, software);
+        desk.make(used, producer.add(OUT), send(producer, 0, "one"), producer.end(committed));
+        desk.call(held, producer.add(OUT));
+        desk.call(heldOffsets, producer.add(GROUP));
+
+        for (Connection line : List.of(connect(3, software), used, held, heldOffsets)) {
+            assertThat(desk.repeat(line, producer.end(!committed))).isEqualTo(Errors.INVALID_TXN_STATE);
+        }
+        assertThat(desk.texts()).hasSize(committed ? 1 : 0);
+    }
+
+    @Test
+    void norDoesOneThatWaitedForItsConnectionToBeAccepted() {
+        desk.make(next, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
+        desk.run(1_000);
+        desk.call(connect(1, Software.PERHAPS_KAFKAJS), producer.add(OUT));
+
+        assertThat(desk.repeat(connect(3, Software.PERHAPS_KAFKAJS), producer.end(false)))
+                .isEqualTo(Errors.INVALID_TXN_STATE);
+    }
+
+    @Test
+    void aBeginningIsRefusedOnlyOnAConnectionThatWasSilentAtTheLastEndAndThenCanBeAbortedAnywhere() {
+        Connection other = connect(2, Software.PERHAPS_LIBRDKAFKA);
+        Connection used = connect(1, Software.PERHAPS_LIBRDKAFKA);
+        desk.make(used, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
+        desk.make(used, producer.add(OUT), producer.end(false), producer.add(GROUP), producer.end(true));
+
+        assertThat(desk.errorOf(other, producer.add(OUT))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        desk.make(other, producer.add(OUT));
+        assertThat(desk.repeat(connect(3, Software.PERHAPS_LIBRDKAFKA), producer.end(false)))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void kafkaJsIsNotRefusedThereWhenItBeginsWithOffsets() {
+        Connection js = connect(2, Software.PERHAPS_KAFKAJS);
+        Connection group = desk.toGroup();
+        desk.make(group, producer.offset(GROUP, IN, 5));
+        desk.make(left, producer.end(true));
+
+        desk.make(js, producer.add(GROUP));
+        desk.make(group, producer.offset(GROUP, IN, 9));
+        desk.make(js, producer.end(true));
+        assertThat(desk.committed()).isEqualTo(9L);
+    }
+
+    /** Its listener never sees the connection close. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void aLateOpeningDoesNotFenceTheProducerThatItsRepeatOpened(int heldMs) {
+        ProducerEpoch unopened = ProducerEpoch.unopened("new");
+        ProducerEpoch opened = unopened.after(desk.call(next, unopened.init(Duration.ofHours(1))));
+        desk.run(heldMs);
+
+        assertThat(desk.errorOf(left, unopened.init(Duration.ofHours(1))))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        desk.make(next, opened.add(OUT), send(opened, 0, "one"), opened.end(true));
+    }
+
+    @Test
+    void anOpeningThatIsMeantFencesAtOnceOnANewConnectionAndAtTheSecondTryOnAnOldOne() {
+        ProducerEpoch unopened = ProducerEpoch.unopened(producer.name());
+        desk.run(100);
+        ProducerEpoch second = unopened.after(desk.call(desk.connect(3), unopened.init(Duration.ofHours(1))));
+        assertThat(desk.errorOf(next, producer.add(OUT))).isEqualTo(Errors.PRODUCER_FENCED);
+
+        assertThat(desk.repeat(left, unopened.init(Duration.ofHours(1)))).isEqualTo(Errors.NONE);
+        assertThat(desk.errorOf(next, second.add(OUT))).isEqualTo(Errors.PRODUCER_FENCED);
+    }
+
     @Test
     void aBatchThatWasGivenUpStaysOutOfTheNextTransaction() {
         desk.make(left, producer.add(OUT), send(producer, 0, "aborted"));
@@ -89,7 +170,7 @@ class LateTransactionRequestsTest {
 
     @Test
     void kafkaJsIsNotToldThatOtherRecordsUnderAUsedSequenceAreStaged() {
-        Connection js = desk.listener(1).new Connection(Software.PERHAPS_KAFKAJS, Principal.TRUSTED);
+        Connection js = connect(1, Software.PERHAPS_KAFKAJS);
         desk.make(js, producer.add(OUT), send(producer, 0, "given up"), send(producer, 0, "given up"));
 
         assertThat(desk.errorOf(js, send(producer, 0, "other"))).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
@@ -159,6 +240,10 @@ class LateTransactionRequestsTest {
         assertThat(desk.await(assigned).error()).isEqualTo(Errors.NONE);
         assertThat(desk.committed()).isEqualTo(11L);
         assertThat(desk.repeat(desk.toGroup(), offsetOf(slow, 12))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    private Connection connect(int node, Software software) {
+        return desk.listener(node).new Connection(software, Principal.TRUSTED);
     }
 
     private TxnOffsetCommitRequestData offsetOf(JoinGroupResponseData member, long offset) {

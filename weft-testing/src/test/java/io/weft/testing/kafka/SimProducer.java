@@ -13,7 +13,6 @@ import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -111,7 +110,7 @@ public final class SimProducer {
             }
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : answer.error();
             if (answer == null || error == Errors.NOT_COORDINATOR) {
-                Optional.ofNullable(connections.remove(role)).ifPresent(SimTransactions.Connection::close);
+                connections.remove(role);
             }
             if (error == Errors.NONE) {
                 result.complete(answer);

@@ -76,10 +76,9 @@ public final class SimTransactions {
         return new Connection(Software.JAVA, Principal.TRUSTED);
     }
 
-    /** One client's connection. Its close stops no request, and shows only to a listener that asks whether the client still waits. */
+    /** One client's connection. Its listener never sees it close. */
     final class Connection {
         private final Caller caller;
-        private boolean isOpen = true;
         private final Producer producer = listener.newProducer();
         private final TransactionSession session = new TransactionSession(
                 context.loop(),
@@ -89,11 +88,7 @@ public final class SimTransactions {
                         Futures.on(context.loop(), () -> offsets.hold(sender, request, transaction, ticket)));
 
         Connection(Software software, Principal user) {
-            caller = new Caller(user, software, (short) 7, "test", "", 0, OptionalLong.empty(), () -> isOpen, () -> {});
-        }
-
-        void close() {
-            isOpen = false;
+            caller = new Caller(user, software, (short) 7, "test", "", 0, OptionalLong.empty(), () -> true, () -> {});
         }
 
         /** It never completes if the node is killed first. */

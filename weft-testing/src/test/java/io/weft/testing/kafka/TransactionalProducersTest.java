@@ -262,7 +262,7 @@ class TransactionalProducersTest {
         desk.cluster.clientMachine("user").actAs(new Writer(7));
         ProducerMessages.Claim forged = new ProducerMessages.Claim("t", 0, producer.id(), 0);
         assertThatThrownBy(() -> desk.await(
-                        Gateway.ask(desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false))))
+                        Gateway.ask(desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0))))
                 .hasMessageContaining("only a Kafka listener");
     }
 
