@@ -122,7 +122,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                         lane.control().liveness::settledEnd,
                         () -> lane.loop().execute(this::sendAway)));
         this.fetchHandler = new FetchHandler(lane.fetching());
-        this.dispatcher = new Dispatcher(lane, peer, producer, fetchHandler);
+        this.dispatcher = new Dispatcher(lane, peer, producer, fetchHandler, this::retire);
     }
 
     @Override

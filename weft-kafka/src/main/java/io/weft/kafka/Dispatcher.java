@@ -30,9 +30,9 @@ final class Dispatcher {
     private @Nullable CompletableFuture<?> inControl;
     private boolean closed;
 
-    Dispatcher(Lane lane, Peer peer, Producer producer, FetchHandler fetchHandler) {
+    Dispatcher(Lane lane, Peer peer, Producer producer, FetchHandler fetchHandler, Runnable retire) {
         this.lane = lane;
-        this.lateChanges = new LateChanges(lane, peer);
+        this.lateChanges = new LateChanges(lane, peer, retire);
         this.producer = producer;
         this.fetchHandler = fetchHandler;
         this.transactions = new TransactionSession(

@@ -24,12 +24,15 @@ import org.apache.kafka.common.requests.AbstractRequest;
 final class LateChanges {
     private final Lane lane;
     private final Peer peer;
+    private final Runnable retire;
     private long passedNs;
 
     /** When the first change after the latest silence was checked. What has been done since may be this connection's own work. */
     private long resumedNs;
 
-    LateChanges(Lane lane, Peer peer) {
+    /** @param retire closes the connection once the request under way has its answer */
+    LateChanges(Lane lane, Peer peer, Runnable retire) {
+        this.retire = retire;
         this.lane = lane;
         this.peer = peer;
         this.passedNs = peer.connectedNs;
@@ -42,7 +45,10 @@ final class LateChanges {
             // A commit must not wait. Its group orders it, but that may have been deleted during a pause.
             boolean mayCreateGroup =
                     request.data() instanceof OffsetCommitRequestData commit && commit.generationIdOrMemberEpoch() < 0;
-            refuseIf(mayCreateGroup && mayHaveWaitedOutPause(), caller);
+            if (mayCreateGroup && mayHaveWaitedOutPause()) {
+                retire.run();
+                throw Errors.NOT_COORDINATOR.exception();
+            }
             return completedFuture(null);
         }
         boolean endsSilence = endsSilence();

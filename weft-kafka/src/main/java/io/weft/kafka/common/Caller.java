@@ -43,6 +43,12 @@ public record Caller(
         return wasSilentAt(System.nanoTime() - Times.CALL_NS);
     }
 
+    /** For a request with none behind it that could be late. Its refusal leaves the connection open, and its repeat ends no silence. */
+    public Caller staying() {
+        return new Caller(
+                principal, software, version, clientId, host, connectedNs, silentSinceNs, isAwaited, () -> {});
+    }
+
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */
     public ApiException refuseAsLate() {
         hangUp.run();

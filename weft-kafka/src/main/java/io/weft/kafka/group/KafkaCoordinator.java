@@ -113,7 +113,7 @@ public final class KafkaCoordinator {
         };
         // An id from a deposed coordinator could look older than the one that it replaces.
         boolean newRun = request.memberId().isEmpty() && !terms.instanceId().isEmpty();
-        return with(caller, request.groupId(), true, newRun ? group -> ifStillHeld(group, join) : join);
+        return with(caller.staying(), request.groupId(), true, newRun ? group -> ifStillHeld(group, join) : join);
     }
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {

@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
@@ -337,6 +338,47 @@ class KafkaLateChangesTest extends OnThreeListeners {
             cluster.nodes.awaitReady();
         }
         assertThat(exists("later")).isTrue();
+    }
+
+    @Test
+    void aJoinThatMayPrecedeItsGroupsDeletionIsRepeatedOnItsConnection() throws Exception {
+        String group = cluster.create("rejoined", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line idle = named(node, "librdkafka", "2.13.2")) {
+            Thread.sleep(HELD_MS);
+            try (Line tool = line(node)) {
+                commit(tool, group, new JoinGroupResponseData(), 100).maybeThrow();
+                tool.call(
+                        new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+                        2,
+                        DeleteGroupsResponseData.class);
+            }
+
+            assertThat(idle.call(joining(group, ""), 7, JoinGroupResponseData.class).errorCode())
+                    .isEqualTo(Errors.NOT_COORDINATOR.code());
+            assertThat(cluster.weft.groups().list()).doesNotContain(group);
+            assertThat(join(idle, group, "").errorCode()).isZero();
+        }
+    }
+
+    @Test
+    void aCommitThatLayInAPausedListenerIsRefusedBeforeItsConnectionCloses() throws Exception {
+        String group = cluster.create("lain", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line consumer = named(node, "librdkafka", "2.13.2")) {
+            cluster.nodes.node(node).pause();
+            try {
+                Thread.sleep(HELD_MS);
+                consumer.send(commitOf(group, new JoinGroupResponseData(), 100), 8);
+            } finally {
+                cluster.nodes.node(node).resume();
+            }
+            assertThat(error(consumer.receive(OffsetCommitResponseData.class))).isEqualTo(Errors.NOT_COORDINATOR);
+            assertThat(consumer.isClosedByListener()).isTrue();
+        } finally {
+            cluster.nodes.awaitReady();
+        }
+        assertThat(cluster.weft.groups().list()).doesNotContain(group);
     }
 
     @Test

@@ -124,13 +124,18 @@ abstract class OnThreeListeners {
         assertThat(outcome).isInstanceOf(Long.class);
     }
 
-    static JoinGroupResponseData join(Line line, String group, String member) throws IOException {
+    static JoinGroupRequestData joining(String group, String member) {
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId(group)
                 .setMemberId(member)
                 .setSessionTimeoutMs(600_000)
                 .setProtocolType("test");
         request.protocols().add(new JoinGroupRequestProtocol().setName("only"));
+        return request;
+    }
+
+    static JoinGroupResponseData join(Line line, String group, String member) throws IOException {
+        JoinGroupRequestData request = joining(group, member);
         JoinGroupResponseData joined = line.call(request, 7, JoinGroupResponseData.class);
         while (joined.errorCode() == Errors.NOT_COORDINATOR.code()) {
             joined = line.call(request, 7, JoinGroupResponseData.class);
