@@ -95,6 +95,12 @@ record GroupSummary(
         return described;
     }
 
+    static List<GroupSummary> ofAll(Weft weft, boolean withMembers) {
+        return weft.groups().describeWithLagsAsync(weft.groups().list(), withMembers, Long.MAX_VALUE).join().stream()
+                .map(GroupSummary::of)
+                .toList();
+    }
+
     static List<GroupSummary> of(Weft weft, List<GroupInfo> groups, boolean withShares) {
         return weft.groups().withLagsAsync(groups, withShares, Long.MAX_VALUE).join().stream()
                 .map(GroupSummary::of)

@@ -41,7 +41,7 @@ final class GroupsCommand {
         public Integer call() throws IOException {
             List<GroupSummary> groups;
             try (Weft weft = server.connect()) {
-                groups = GroupSummary.of(weft, GroupSummary.describeAll(weft), json);
+                groups = GroupSummary.ofAll(weft, json);
             }
             if (json) {
                 Output.json(groups);

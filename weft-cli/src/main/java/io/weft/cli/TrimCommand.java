@@ -145,27 +145,11 @@ final class TrimCommand implements Runnable {
     private void nameGroups(Weft weft, long start) {
         List<String> names = position > start ? weft.groups().list() : List.of();
         for (int from = 0; from < names.size(); from += GROUPS_AT_ONCE) {
-            List<GroupInfo> groups = names.subList(from, Math.min(names.size(), from + GROUPS_AT_ONCE)).stream()
-                    .map(weft.groups()::describeAsync)
-                    .toList()
-                    .stream()
-                    .flatMap(group -> Stream.ofNullable(unlessDeleted(group)))
-                    .toList();
+            List<String> some = names.subList(from, Math.min(names.size(), from + GROUPS_AT_ONCE));
             weft.groups()
-                    .withLagsAsync(groups, false, position)
+                    .describeWithLagsAsync(some, false, position)
                     .join()
                     .forEach(counted -> counted.lag().ifPresent(lag -> name(counted.group(), start, lag)));
-        }
-    }
-
-    private static @Nullable GroupInfo unlessDeleted(CompletableFuture<GroupInfo> group) {
-        try {
-            return group.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.NOT_FOUND) {
-                return null;
-            }
-            throw e;
         }
     }
 

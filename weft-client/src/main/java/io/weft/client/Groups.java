@@ -167,6 +167,17 @@ public final class Groups {
         return new LagQuestions(log, below, true, below == Long.MAX_VALUE).ask(groups, withShares);
     }
 
+    /**
+     * As {@link #withLagsAsync}, for groups that have not been described, and several times faster than describing many first. They
+     * come in alphabetical order, without those that do not exist.
+     *
+     * @param withMembers whether each comes with its shares, its skips and its members' activity
+     */
+    public CompletableFuture<List<GroupLag>> describeWithLagsAsync(List<String> names, boolean withMembers, long below) {
+        return new LagsByName(this, new LagQuestions(log, below, true, below == Long.MAX_VALUE), withMembers)
+                .ask(names.stream().map(Groups::checkName).distinct().toList());
+    }
+
     /** Each group's lag and how far it is {@linkplain GroupLag#behind behind}, beside the description that is given. It suits many groups. */
     public CompletableFuture<List<GroupLag>> behindAsync(List<GroupInfo> groups) {
         return new LagQuestions(log, Long.MAX_VALUE, false, true).ask(groups, false);
@@ -374,6 +385,11 @@ public final class Groups {
                 .thenCompose(info -> info.fence() == fence
                         ? ask(new DeleteGroup(group, asked.revision()))
                         : CompletableFuture.completedFuture(asked));
+    }
+
+    CompletableFuture<GroupInfo> withReports(GroupInfo info, GroupState state) {
+        return reports(info.name(), state)
+                .thenApply(reports -> reports.map(info::with).orElse(info));
     }
 
     CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {

@@ -76,7 +76,7 @@ record LagQuestions(Log log, long below, boolean withStates, boolean withOldest)
                 .thenApply(bounds -> pair(groups.stream(), Lag.bounded(groups, bounds.start()), List.of()));
     }
 
-    private static List<GroupLag> pair(Stream<GroupInfo> groups, Map<String, Lag> lags, List<Oldest> oldest) {
+    static List<GroupLag> pair(Stream<GroupInfo> groups, Map<String, Lag> lags, List<Oldest> oldest) {
         Map<String, Behind> behind = oldest.stream().collect(Collectors.toMap(Oldest::group, Behind::of));
         return groups.map(group -> new GroupLag(
                         group,
