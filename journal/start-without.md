@@ -48,7 +48,7 @@ So five voters with four restarts at any time and three campaigns have not been 
 Five real nodes with TLS were also killed under one running `weft publish`, on a busy machine, and the leader stayed down. Acknowledgements resumed 3.8 s after the command began, and 3.3 s with
 another voter's disk rolled back. All 22,286 lines were read back once and in order.
 
-In the run before, the command was first tried with a token. It retried for 33 s before it advised a certificate, which used up the publisher's 30 s. It now says so after 6 s.
+In the run before, the command was first tried with a token. It retried for 33 s before it advised a certificate, which used up the publisher's 30 s. It now [says so at once](bugs/reader-reconnects-without-pause.md).
 
 An independent test, at 41ef3f09, made ten such outages of six real nodes, also with two dead voters, an old disk, an empty one, a surviving leader, and a voter that returned during the command.
 Publishing resumed after 1.6 to 10.0 s. All 104,080 messages of Weft's and Kafka's clients kept their places. A repeat at a load average of 200 to 400 took 27 and 48 s, and was stopped.

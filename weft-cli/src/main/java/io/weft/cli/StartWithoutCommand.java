@@ -2,8 +2,11 @@ package io.weft.cli;
 
 import io.weft.client.Admin;
 import io.weft.client.Weft;
+import io.weft.local.command.NodeCaller;
 import io.weft.local.command.ServerOptions;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.time.Times;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,13 +33,15 @@ final class StartWithoutCommand implements Callable<Integer> {
 
     /** Voters that are still starting miss the word, so it is repeated until there is a leader. */
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException, IOException {
+        if (!server.credentials().token().isEmpty()) {
+            // It seldom works without the root. Each node is asked once, since publishers are waiting.
+            try (NodeCaller caller = server.caller()) {
+                caller.askAny(server.servers(), new Status(), Duration.ofNanos(Times.LONG_CALL_NS));
+            }
+        }
         try (Weft weft = server.builder().connectLazily()) {
             Admin admin = weft.admin();
-            if (!server.credentials().token().isEmpty()) {
-                // It seldom works without the root. This says so in seconds, while publishers still wait.
-                admin.status().join();
-            }
             admin.startWithout(nodes).join();
             long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
             while (true) {

@@ -173,7 +173,8 @@ public final class Groups {
      *
      * @param withMembers whether each comes with its shares, its skips and its members' activity
      */
-    public CompletableFuture<List<GroupLag>> describeWithLagsAsync(List<String> names, boolean withMembers, long below) {
+    public CompletableFuture<List<GroupLag>> describeWithLagsAsync(
+            List<String> names, boolean withMembers, long below) {
         return new LagsByName(this, new LagQuestions(log, below, true, below == Long.MAX_VALUE), withMembers)
                 .ask(names.stream().map(Groups::checkName).distinct().toList());
     }

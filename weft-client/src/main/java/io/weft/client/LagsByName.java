@@ -36,10 +36,11 @@ record LagsByName(Groups groups, LagQuestions questions, boolean withMembers) {
                             ? askSome(some)
                             : parts.get(parts.size() - QUESTIONS_AT_ONCE).thenCompose(before -> askSome(some)));
         }
-        return all(parts).thenApply(lists -> lists.stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparing(counted -> counted.group().name()))
-                .toList());
+        return all(parts)
+                .thenApply(lists -> lists.stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparing(counted -> counted.group().name()))
+                        .toList());
     }
 
     private CompletableFuture<List<GroupLag>> askSome(List<String> names) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * further ahead are fetched only while there is memory to spare.
  */
 public final class Assembler implements ChunkSource {
+    /** After so many without word of the order, it probes only once in so many. A node that refuses is connected to anew each time. */
+    private static final int OUTAGE_TICKS = 20;
+
     /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
     static final int FIRST_BYTES = 128 << 10;
 
@@ -77,6 +80,7 @@ public final class Assembler implements ChunkSource {
     private long ticks;
     private long quickestTicks = Integer.MAX_VALUE;
     private int stalledTicks;
+    private int unheardTicks;
     private boolean allCut = true;
     private boolean closed;
 
@@ -171,7 +175,9 @@ public final class Assembler implements ChunkSource {
     /** A light load gathers on few brokers, so one that pushes nothing may only be idle, and a frozen one may silence all. */
     private void probe(List<String> silent) {
         // One of many has few of the last batches, and all readers' probes would be a storm.
-        List<String> brokers = pushes.brokers().size() > ReadContext.FEW_SERVERS ? List.of() : pushes.brokers();
+        boolean rests = unheardTicks > OUTAGE_TICKS && unheardTicks % OUTAGE_TICKS != 0;
+        List<String> brokers =
+                rests || pushes.brokers().size() > ReadContext.FEW_SERVERS ? List.of() : pushes.brokers();
         workers.forEach(worker -> worker.loop().execute(() -> {
             brokers.forEach(worker.fetcher()::probe);
             silent.forEach(worker.index()::shun);
@@ -187,6 +193,7 @@ public final class Assembler implements ChunkSource {
             pending.element().excuseIfProgressing();
         }
         List<String> silent = pushes.takeSilent();
+        unheardTicks = heard ? 0 : unheardTicks + 1;
         if (!heard) {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
             probe(silent);

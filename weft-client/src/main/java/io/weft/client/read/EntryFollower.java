@@ -273,7 +273,7 @@ final class EntryFollower {
 
     private void onArriving(Session sender) {
         if (sender == session) {
-            patience.onHeard();
+            patience.onArriving();
         }
     }
 

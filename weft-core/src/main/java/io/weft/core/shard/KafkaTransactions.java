@@ -1,8 +1,8 @@
 package io.weft.core.shard;
 
 import io.weft.core.context.TransactionRequests.OpenAs;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.ProducerMessages;
@@ -318,7 +318,8 @@ final class KafkaTransactions {
         return state(Verdict.STALE, transactor, loop.nowNs() - Math.max(startNs, sinceNs), null);
     }
 
-    private static ProducerState state(Verdict verdict, Transactor transactor, long ageNs, @Nullable OpenedStream stream) {
+    private static ProducerState state(
+            Verdict verdict, Transactor transactor, long ageNs, @Nullable OpenedStream stream) {
         KafkaProducer producer = transactor.producer;
         return producer == null
                 ? new ProducerState(verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, ageNs, null, null)

@@ -194,7 +194,8 @@ public final class TransactionSession {
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         KafkaCoordinator.check(caller, request.groupId());
         // kafkajs never repeats this one. Its offsets begin the transaction instead.
-        return begin(caller, claim, caller.software() != Software.PERHAPS_KAFKAJS).thenApply(begun -> new AddOffsetsToTxnResponseData());
+        return begin(caller, claim, caller.software() != Software.PERHAPS_KAFKAJS)
+                .thenApply(begun -> new AddOffsetsToTxnResponseData());
     }
 
     /**
@@ -210,7 +211,8 @@ public final class TransactionSession {
         }
         Told known = toldOf(claim);
         long sentAfterNs = answeredNs;
-        // Without a question about versions before it, a first request may have waited for its connection to be accepted.
+        // Without a question about versions before it, a first request may have waited for its connection to be
+        // accepted.
         boolean isDated = hasAnswered || caller.software() != Software.PERHAPS_KAFKAJS;
         CompletableFuture<ProducerState> checked = ask(new CheckProducer(claim, !isJava, known.numberToBegin))
                 .thenCompose(state -> isDated && isStaleButTimely(caller, state, sentAfterNs)

@@ -35,6 +35,11 @@ public final class Patience {
         silentTicks = 0;
     }
 
+    /** Bytes are no answer yet. Those of a TLS handshake also come from a source that then refuses. */
+    public void onArriving() {
+        silentTicks = 0;
+    }
+
     public void onHeard() {
         silentTicks = 0;
         sourcesLeft = 0;

@@ -48,6 +48,8 @@ public final class SimHost implements Host {
     private final NodeConnectionLimit nodeLimit = new NodeConnectionLimit();
     private boolean alive = true;
     private boolean paused;
+    private boolean shakesHands;
+    private long connects;
     private @Nullable String haltReason;
 
     SimHost(SimWorld world, SimMachine machine, Settings settings) {
@@ -163,6 +165,24 @@ public final class SimHost implements Host {
         return (int) connections().stream()
                 .filter(connection -> connection.peer().machine() == to && connection.unsentBytes() > 0)
                 .count();
+    }
+
+    /** How many connections it has tried to open. */
+    public long connects() {
+        return connects;
+    }
+
+    /** Has bytes arrive on each new connection before any frame, as those of a TLS handshake do. */
+    public void shakeHands() {
+        shakesHands = true;
+    }
+
+    boolean shakesHands() {
+        return shakesHands;
+    }
+
+    void countConnect() {
+        connects++;
     }
 
     boolean isNode() {

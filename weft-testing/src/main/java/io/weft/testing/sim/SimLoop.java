@@ -92,6 +92,10 @@ final class SimLoop implements Loop {
 
     @Override
     public Connection connect(Endpoint endpoint, Receiver receiver) {
+        host.countConnect();
+        if (host.shakesHands()) {
+            deliver(receiver::onArriving);
+        }
         return SimConnection.open(world, this, endpoint, receiver);
     }
 

@@ -354,7 +354,8 @@ class KafkaLateChangesTest extends OnThreeListeners {
                         DeleteGroupsResponseData.class);
             }
 
-            assertThat(idle.call(joining(group, ""), 7, JoinGroupResponseData.class).errorCode())
+            assertThat(idle.call(joining(group, ""), 7, JoinGroupResponseData.class)
+                            .errorCode())
                     .isEqualTo(Errors.NOT_COORDINATOR.code());
             assertThat(cluster.weft.groups().list()).doesNotContain(group);
             assertThat(join(idle, group, "").errorCode()).isZero();
