@@ -33,8 +33,8 @@ Nothing was stored for 300 ms. Each spare segment had a copy in the lost zone, a
 The spares had [lost before](placement.md#a-lost-zone), when writers did not yet leave a silent rack and nothing kept copies in two. They cost a lane two more empty segments with three zones, and none with one rack or many.
 The quicker suspicion did nothing by itself. A shard moves only to a standby that is known to be warm, and in that moment standbys are looking for another source of epochs.
 
-**Readers still miss 600 ms**, in five runs of twelve. In the one that we traced, a reader's index server was in the lost zone, and so was the next that it tried. Each cost it 250 ms.
-A client knows the servers of its own rack, but not which of the others share one. With that it could try another rack first.
+**Readers missed 600 ms**, in five runs of twelve. In the one that we traced, a reader's index server was in the lost zone, and so was the next that it tried. Each cost it 250 ms.
+A client now [tries another rack first](bugs/readers-try-each-server-of-a-lost-zone.md).
 
 Nine simulated nodes with every role and a light load lose the leader's zone in 158 to 228 ms, and take it back in under 40. Real processes had taken 655 to 721 ms, and 230 to 520 more. So that gap is most likely the processors', and not the protocol's. That run was not repeated.
 

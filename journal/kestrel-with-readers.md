@@ -66,7 +66,8 @@ Each byte is now gathered once, and the one starved relay was left with a third 
 
 No run had a violation. **The last two failed,** and say little about stalls, because the load did not fit. Every zone stores a copy of everything, so the weakest zone bounds the cluster, and not the sum of the links.
 That zone's brokers had 107, 186 and 223 MB/s, against 410 that it had to take in, and some clients were 3 s behind before the fault. In the upgrade, restarting that zone's best broker cost 25 s, and its disk of 8 GiB later filled, with 3 GiB of retention.
-The five voters' restarts cost 317 to 553 ms. In the overload, 6,400 messages timed out and 1.4 M had no outcome yet when the run ended after a wait of 10 s. Clients of the strongest zone had a p99 as low as 0.6 s, and others 28 s.
+The five voters' restarts cost 317 to 553 ms. In the overload, 6,400 messages timed out and 1.4 M had no outcome yet when the run ended after a wait of 10 s. Clients of one zone had a p99 as low as 0.6 s, and others 28 s.
+We first took that for unknown outcomes and unfair shares. Both were wrong. Those messages were waiting in their clients, within their timeout of 30 s. And each client got 76,000/s if it asked for more, in all three zones: the quick ones had been offered less.
 
 ## Third question
 

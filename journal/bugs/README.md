@@ -83,6 +83,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that became preferred under a heavy load was sent everything for a moment |
+| [readers-try-each-server-of-a-lost-zone](readers-try-each-server-of-a-lost-zone.md) | Readers waited for one server of a lost zone after another |
 | [held-batches-keep-congestion](held-batches-keep-congestion.md) | After a burst, a quiet publisher waited for seconds at one flooded broker |
 | [hand-over-asks-twice-on-a-choked-link](hand-over-asks-twice-on-a-choked-link.md) | A leader with a choked link needed two requests to hand over |
 | [overtaken-repair-report](overtaken-repair-report.md) | A repaired copy whose report was lost was made twice, and passed for an original |

@@ -1,6 +1,7 @@
 package io.weft.client.context;
 
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Binding {
     private final AtomicReference<History> history;
     private final CompletableFuture<Failure> ended = new CompletableFuture<>();
+    private final Silences silences = new Silences();
     private volatile boolean metANode;
     private volatile boolean keepsToPrimary;
 
@@ -42,6 +44,11 @@ public final class Binding {
 
     boolean keepsToPrimary() {
         return keepsToPrimary;
+    }
+
+    /** What those connections have shown of the servers. */
+    Silences silences() {
+        return silences;
     }
 
     boolean hasMetANode() {

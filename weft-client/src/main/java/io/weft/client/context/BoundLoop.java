@@ -179,6 +179,7 @@ public final class BoundLoop implements Loop {
 
         @Override
         public void onFrame(FrameType type, ByteBuf body) {
+            binding.silences().onHeard(address, loop.nowNs());
             receiver.onFrame(type, body);
         }
 

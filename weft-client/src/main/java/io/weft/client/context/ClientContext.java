@@ -7,6 +7,7 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -56,15 +57,20 @@ public final class ClientContext {
         boolean inNode = binding.history().equals(History.NONE);
         this.ownNode = inNode ? seeds.get(0) : "";
         this.seeds = List.copyOf(seeds);
-        this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds, inNode);
-        this.lagCalls =
-                new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0, false, false), seeds, inNode);
+        this.calls = new FrontCalls(loop, silences(), Service.FRONT, new Describe(), seeds, inNode);
+        this.lagCalls = new FrontCalls(
+                loop, silences(), Service.LAG, new AskLags(List.of(), false, 0, false, false), seeds, inNode);
         calls.endAtStandbyIf(() -> !binding.keepsToPrimary());
         onHistoryEnded(this::close);
     }
 
     public BoundLoop loop() {
         return loop;
+    }
+
+    /** All loops of a client have the same. */
+    public Silences silences() {
+        return binding.silences();
     }
 
     /** The address of the node that this client is a part of, or empty. */
@@ -79,12 +85,17 @@ public final class ClientContext {
 
     /** Whether a server of the topology is known to be in this client's rack, which for a part of a node is that node's. */
     public Predicate<Describe.Server> sharesRack() {
+        Map<String, String> racks = racksByAddress();
+        String own = racks.getOrDefault(ownNode, rack);
+        return server -> !own.isEmpty() && own.equals(racks.get(server.address()));
+    }
+
+    private Map<String, String> racksByAddress() {
         Map<String, String> racks = new HashMap<>();
         for (int i = 0; i < topology.racks().size(); i++) {
             racks.put(topology.servers().get(i).address(), topology.racks().get(i));
         }
-        String own = racks.getOrDefault(ownNode, rack);
-        return server -> !own.isEmpty() && own.equals(racks.get(server.address()));
+        return racks;
     }
 
     /** The servers as last described. There are none before the first {@link #refresh} has ended. */
@@ -250,6 +261,7 @@ public final class ClientContext {
                     .map(Describe.Server::address)
                     .distinct()
                     .toList();
+            silences().setRacks(racksByAddress());
             calls.setServers(addresses);
             lagCalls.setServers(addresses);
             List.copyOf(listeners).forEach(Runnable::run);

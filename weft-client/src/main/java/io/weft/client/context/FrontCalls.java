@@ -8,6 +8,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.net.UnprovenServer;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
@@ -40,6 +41,7 @@ final class FrontCalls {
             Failure.Code.UNAVAILABLE, "the time ran out before the cluster could be asked: check `weft status`");
 
     private final Loop loop;
+    private final Silences silences;
     private final Service service;
     private final Request<?> greeting;
     private List<String> seeds;
@@ -68,11 +70,12 @@ final class FrontCalls {
     private BooleanSupplier isReadOnlyForGood = () -> false;
 
     /** {@code greeting} is a request without effect that this service answers in every release. */
-    FrontCalls(Loop loop, Service service, Request<?> greeting, List<String> seeds, boolean inNode) {
+    FrontCalls(Loop loop, Silences silences, Service service, Request<?> greeting, List<String> seeds, boolean inNode) {
         this.inNode = inNode;
         this.service = service;
         this.greeting = greeting;
         this.loop = loop;
+        this.silences = silences;
         this.seeds = List.copyOf(seeds);
         this.addresses = this.seeds;
     }
@@ -128,9 +131,7 @@ final class FrontCalls {
         if (left.containsAll(addresses)) {
             left.clear();
         }
-        do {
-            current = (current + 1) % addresses.size();
-        } while (left.contains(addresses.get(current)));
+        current = silences.next(addresses, current + 1, left::contains, loop.nowNs());
         disconnect();
     }
 
@@ -296,6 +297,9 @@ final class FrontCalls {
             failingSinceNs = used == failingOn ? failingSinceNs : sentNs;
             boolean keepsFailing = used == failingOn && nowNs - failingSinceNs >= FAILING_NS;
             failingOn = used;
+            if (silent) {
+                silences.onSilent(triedAt, nowNs);
+            }
             if (used == session && (silent || !used.isOpen() || nowNs - lastSuccessNs > REFUSING_NS || keepsFailing)) {
                 tryAnotherNode();
             } else if (failure.code() == Failure.Code.UNAVAILABLE) {

@@ -207,6 +207,7 @@ final class Brokers {
     void onLinkDown(String address, Failure cause) {
         trouble = " (broker " + address + ": " + cause.message() + ")";
         troubleNs = loop.nowNs();
+        context.silences().onSilent(address, troubleNs);
         context.refresh();
     }
 

@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 /** Asks the {@code ARCHIVE} service of the index servers, for one loop. Like questions go to the same server, whose cache has their files. */
 public final class ArchiveClient {
     private final Loop loop;
+    private final Silences silences;
     private final Supplier<List<String>> servers;
     private final Sessions sessions;
 
@@ -30,7 +32,8 @@ public final class ArchiveClient {
         void pass(Consumer<Runnable> attempt);
     }
 
-    ArchiveClient(Loop loop, Supplier<List<String>> servers) {
+    ArchiveClient(Loop loop, Silences silences, Supplier<List<String>> servers) {
+        this.silences = silences;
         this.loop = loop;
         this.servers = servers;
         this.sessions = new Sessions(loop, new Routes());
@@ -96,8 +99,9 @@ public final class ArchiveClient {
                                         "no broker is up: check the cluster with `weft status`")));
                 return;
             }
+            int first = Math.floorMod((long) affinity + asked, known.size());
             Endpoint server =
-                    new Endpoint(known.get(Math.floorMod((long) affinity + asked, known.size())), Service.ARCHIVE);
+                    new Endpoint(known.get(silences.next(known, first, any -> false, loop.nowNs())), Service.ARCHIVE);
             sessions.to(server)
                     .waitingItsTurn()
                     .call(

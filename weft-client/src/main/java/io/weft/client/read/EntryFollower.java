@@ -17,7 +17,9 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +71,8 @@ final class EntryFollower {
     private String address = "";
     private boolean heard;
 
-    /** Whether the last server that it chose has. If not, it tries them all in turn. */
-    private boolean hasSpoken = true;
+    /** The servers that it has chosen since one last spoke. It tries all in turn. */
+    private final Set<String> unheard = new HashSet<>();
 
     private record Left(Session session, String address, int creditBytes) {}
 
@@ -137,6 +139,7 @@ final class EntryFollower {
                 && patience.runsOut(
                         Math.min(SILENT_BY_CHANCE, context.indexServers().size()))) {
             patience.onLeft();
+            context.silences.onSilent(address, context.loop().nowNs());
             forgetLeft();
             left = new Left(session, address, creditBytes);
             session = null;
@@ -211,10 +214,12 @@ final class EntryFollower {
         if (servers.isEmpty() || failure != null || nextPosition >= to || queue.readableBytes() >= limitBytes) {
             return;
         }
-        server = Math.floorMod(address.isEmpty() ? context.firstIndexServer(filter != null) : server, servers.size());
+        int due = address.isEmpty() ? context.firstIndexServer(filter != null) : server;
+        server = context.silences.next(
+                servers, due, unheard::contains, context.loop().nowNs());
         address = servers.get(server);
-        server = filter != null && hasSpoken ? context.indexServerAfter(server) : server + 1;
-        hasSpoken = false;
+        server = filter != null && unheard.isEmpty() ? context.indexServerAfter(server) : server + 1;
+        unheard.add(address);
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
         patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
@@ -252,7 +257,7 @@ final class EntryFollower {
             forgetLeft();
         }
         heard = true;
-        hasSpoken = true;
+        unheard.clear();
         patience.onHeard();
         creditBytes -= body.readableBytes();
         while (body.isReadable() && position + Entries.messages(body, body.readerIndex()) <= nextPosition) {

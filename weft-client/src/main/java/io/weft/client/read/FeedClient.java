@@ -11,6 +11,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.wire.Failure;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ public final class FeedClient {
     private static final long DRIFT_NS = Delays.PERIOD_NS / 2000;
 
     private final Loop loop;
+    private final Silences silences;
     private final Map<Endpoint, Link> links = new LinkedHashMap<>();
     private final Sessions sessions;
     private final ChunkDecoder decoder = new ChunkDecoder();
@@ -34,10 +36,11 @@ public final class FeedClient {
     private final SlowRelays slow;
     private final int lane;
     private int nextPull;
-    private int silences;
+    private int silencesInARow;
     private long lastSilenceNs;
 
-    FeedClient(Loop loop) {
+    FeedClient(Loop loop, Silences silences) {
+        this.silences = silences;
         this.loop = loop;
         this.lane = loop.random().nextInt(1 << 20);
         Routes routes = new Routes()
@@ -53,6 +56,13 @@ public final class FeedClient {
     public boolean isUsable(String server) {
         Long untilNs = avoidedUntilNs.get(server);
         return untilNs == null || untilNs - loop.nowNs() <= 0;
+    }
+
+    /** The first of the usable ones that are least likely to be silent. */
+    @Nullable
+    String firstUsable(Stream<String> servers) {
+        List<String> usable = servers.filter(this::isUsable).toList();
+        return usable.isEmpty() ? null : usable.get(silences.next(usable, 0, any -> false, loop.nowNs()));
     }
 
     /** For when none is usable. */
@@ -71,11 +81,12 @@ public final class FeedClient {
 
     /** How many times the usual silence to put up with. When server after server seems silent, the link is slow. */
     int patience() {
-        return loop.nowNs() - lastSilenceNs < AVOID_NS ? Math.max(1, silences) : 1;
+        return loop.nowNs() - lastSilenceNs < AVOID_NS ? Math.max(1, silencesInARow) : 1;
     }
 
-    void onSilence() {
-        silences = loop.nowNs() - lastSilenceNs < AVOID_NS ? silences + 1 : 1;
+    void onSilence(String server) {
+        silences.onSilent(server, loop.nowNs());
+        silencesInARow = loop.nowNs() - lastSilenceNs < AVOID_NS ? silencesInARow + 1 : 1;
         lastSilenceNs = loop.nowNs();
     }
 

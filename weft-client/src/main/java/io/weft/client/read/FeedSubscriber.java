@@ -215,10 +215,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private @Nullable String usableServer() {
         Stream<String> ring = Ranking.of(key, plan.ring()).stream()
                 .sorted(Comparator.comparing(passedOver::equals).thenComparing(each -> !advised.equals(each)));
-        return Stream.concat(ring, Ranking.of(key, plan.spares()).stream())
-                .filter(client::isUsable)
-                .findFirst()
-                .orElse(null);
+        return client.firstUsable(Stream.concat(ring, Ranking.of(key, plan.spares()).stream()));
     }
 
     private Endpoint endpoint(String address) {

@@ -5,9 +5,11 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,13 +24,15 @@ public final class IndexClient {
     private static final long FIRST_WAIT_NS = 40_000_000;
 
     private final Loop loop;
+    private final Silences silences;
     private final Supplier<List<String>> servers;
     private final Sessions sessions;
     private final Set<Question<?>> open = new LinkedHashSet<>();
     private int favourite;
     private boolean closed;
 
-    IndexClient(Loop loop, Supplier<List<String>> servers, int first) {
+    IndexClient(Loop loop, Silences silences, Supplier<List<String>> servers, int first) {
+        this.silences = silences;
         this.loop = loop;
         this.servers = servers;
         this.sessions = new Sessions(loop, new Routes());
@@ -66,6 +70,7 @@ public final class IndexClient {
         private final long deadlineNs;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
+        private final Set<String> tried = new HashSet<>();
         private int turn = favourite;
         private long waitNs = FIRST_WAIT_NS;
         private String trouble = "no answer";
@@ -89,8 +94,10 @@ public final class IndexClient {
             }
             List<String> known = servers.get();
             if (!known.isEmpty()) {
-                int asked = turn++;
-                Endpoint endpoint = new Endpoint(known.get(Math.floorMod(asked, known.size())), Service.INDEX);
+                int asked = silences.next(known, turn, tried::contains, loop.nowNs());
+                turn = asked + 1;
+                tried.add(known.get(asked));
+                Endpoint endpoint = new Endpoint(known.get(asked), Service.INDEX);
                 sessions.to(endpoint).call(request, leftNs, reply -> answer(asked, reply), this::refused);
             }
             loop.schedule(Math.min(waitNs, leftNs), this::askNext);

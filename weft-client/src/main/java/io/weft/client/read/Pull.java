@@ -195,7 +195,7 @@ public final class Pull implements ChunkSource {
         if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() + graceTicks
                 || silentTicks > PULL_PATIENCE_TICKS + graceTicks) {
             wentSilent = true;
-            client.onSilence();
+            client.onSilence(server);
             link.session.close();
             fail(new Failure(Failure.Code.UNREACHABLE, server + " has gone silent"));
         }

@@ -4,6 +4,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Silences;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Selections;
@@ -26,6 +27,8 @@ public final class ReadContext {
     final Selections selections = new Selections();
 
     final Records checksums = new Records();
+    final Silences silences;
+
     private final Loop loop;
     private final Supplier<List<String>> allServers;
     private final IntSupplier lane;
@@ -43,8 +46,9 @@ public final class ReadContext {
      * @param indexServers gives the addresses of those that are up, or none while they are not known
      * @param lane asked on the loop, for the lane of its connections to replicas
      */
-    ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane) {
+    ReadContext(Loop loop, Silences silences, Supplier<List<String>> indexServers, IntSupplier lane) {
         this.loop = loop;
+        this.silences = silences;
         this.allServers = indexServers;
         this.indexServers = indexServers;
         this.lane = lane;
@@ -57,7 +61,8 @@ public final class ReadContext {
 
     /** The same for readers that ask the brokers to push. */
     public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers, Supplier<List<String>> brokers) {
-        ReadContext context = new ReadContext(loop, brokers, () -> loop.random().nextInt(1 << 20));
+        ReadContext context = new ReadContext(
+                loop, new Silences(), brokers, () -> loop.random().nextInt(1 << 20));
         context.rank(indexServers);
         return context;
     }
@@ -127,6 +132,12 @@ public final class ReadContext {
         return near.isEmpty() || near.contains(server);
     }
 
+    /** A replica in another zone is better than one that may be silent. */
+    private int remoteness(String replica) {
+        return (isNear(replica) ? 0 : 1)
+                + 2 * silences.doubt(replica, loop.nowNs()).ordinal();
+    }
+
     /** The servers that read for subscribers are few. If they share a lane, a broker passes over its batches once for all. */
     int pushLane() {
         return ranked ? 0 : loop.random().nextInt(1 << 20);
@@ -145,14 +156,14 @@ public final class ReadContext {
 
     public IndexClient index() {
         if (index == null) {
-            index = new IndexClient(loop, indexServers, firstIndexServer(false));
+            index = new IndexClient(loop, silences, indexServers, firstIndexServer(false));
         }
         return index;
     }
 
     public FeedClient feeds() {
         if (feeds == null) {
-            feeds = new FeedClient(loop);
+            feeds = new FeedClient(loop, silences);
         }
         return feeds;
     }
@@ -163,7 +174,7 @@ public final class ReadContext {
                     loop,
                     lane.getAsInt(),
                     (locate, onReply, onFailure) -> index().ask(locate, Times.RELAYED_CALL_NS, onReply, onFailure));
-            fetcher.prefer(this::isNear);
+            fetcher.prefer(this::remoteness);
         }
         return fetcher;
     }

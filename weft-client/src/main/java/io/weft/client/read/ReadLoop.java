@@ -83,9 +83,9 @@ public final class ReadLoop {
                 .toList();
         this.client = client;
         this.topicIndex = new TopicIndexClient(client.loop(), this::findIndexers);
-        this.archive = new ArchiveClient(client.loop(), this::indexServers);
+        this.archive = new ArchiveClient(client.loop(), client.silences(), this::indexServers);
         this.servers = servers;
-        this.context = new ReadContext(client.loop(), this::indexServers, () -> {
+        this.context = new ReadContext(client.loop(), client.silences(), this::indexServers, () -> {
             firstLane.compareAndSet(-1, loop().random().nextInt(1 << 20));
             return firstLane.get() + number;
         });

@@ -24,7 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,7 @@ public final class Fetcher {
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private final PeerGroup replicas = new PeerGroup(30 * LEAST_PATIENCE_NS, LAST_PATIENCE_NS);
     private final HedgeBudget hedges;
-    private Predicate<String> isNear = address -> true;
+    private ToIntFunction<String> remoteness = address -> 0;
     private int nextId;
     private long allOutstandingBytes;
     private long usualWaitNs;
@@ -142,9 +142,9 @@ public final class Fetcher {
         return usualWaitNs > LEAST_PATIENCE_NS / 2;
     }
 
-    /** Takes other replicas only while the near ones are far slower. */
-    public void prefer(Predicate<String> near) {
-        isNear = near;
+    /** Takes a replica of a higher rank only while those of lower ones are far slower. */
+    public void prefer(ToIntFunction<String> rank) {
+        remoteness = rank;
     }
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
@@ -331,7 +331,7 @@ public final class Fetcher {
         /** Bytes outstanding only break ties. */
         long cost(long nowNs) {
             return outstandingBytes / 64
-                    + (isNear.test(endpoint.address()) ? 0 : LEAST_PATIENCE_NS / 2)
+                    + remoteness.applyAsInt(endpoint.address()) * LEAST_PATIENCE_NS / 2
                     + health.slownessNs(nowNs)
                     + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
         }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
@@ -14,9 +15,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -48,6 +51,11 @@ final class Fleet {
     /** What each client that connects says its rack is. */
     IntFunction<String> rackOfClient = client -> "";
 
+    /** Whether readers have clients of their own, which learn nothing from publishers. */
+    boolean readersApart;
+
+    UnaryOperator<ReaderBuilder> readers = builder -> builder;
+
     private boolean evenLinks;
     private final LongArrayList deliveriesNs = new LongArrayList();
 
@@ -62,10 +70,20 @@ final class Fleet {
 
     /** Node {@code n} is in zone {@code n % zones}. */
     Fleet(long seed, int brokerCount, int zones) {
-        this(seed, brokerCount, zones, "retention.time", "2s");
+        this(seed, brokerCount, zones, cluster -> {});
     }
 
     Fleet(long seed, int brokerCount, int zones, String retentionKey, String retention) {
+        this(seed, brokerCount, zones, retentionKey, retention, cluster -> {});
+    }
+
+    /** {@code change} may add nodes, and change settings. */
+    Fleet(long seed, int brokerCount, int zones, Consumer<SimCluster> change) {
+        this(seed, brokerCount, zones, "retention.time", "2s", change);
+    }
+
+    private Fleet(
+            long seed, int brokerCount, int zones, String retentionKey, String retention, Consumer<SimCluster> change) {
         cluster = new SimCluster(seed, 2)
                 .set("segment.bytes", String.valueOf((40 << 20) / SCALE))
                 .set(retentionKey, retention)
@@ -80,6 +98,7 @@ final class Fleet {
         cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root"));
         IntStream.range(0, 6).forEach(i -> cluster.addNode("sequencer"));
         IntStream.range(0, brokerCount).forEach(i -> brokers.add(cluster.addNode("broker")));
+        change.accept(cluster);
         cluster.ids()
                 .forEach(id -> cluster.set(id, "machine", "m" + (1000 + id)).set(id, "rack", "z" + id % zones));
         Collections.shuffle(brokers, new Random(seed));
@@ -107,6 +126,15 @@ final class Fleet {
         heal();
     }
 
+    /** The share of all links that can be used if each zone has a copy of everything. */
+    double slowestZonesShare(int zones) {
+        double[] byZone = new double[zones];
+        for (int rank = 0; rank < brokers.size(); rank++) {
+            byZone[brokers.get(rank) % zones] += bytesPerS(rank);
+        }
+        return Arrays.stream(byZone).min().orElseThrow() / BATCH_BYTES / batchesPerS();
+    }
+
     SimMachine broker(int rank) {
         return cluster.machine(brokers.get(rank));
     }
@@ -122,7 +150,8 @@ final class Fleet {
                 sender.mostInFlight = inFlight;
                 senders.add(sender);
             }
-            poll(cluster.await(client.reader().topics("t" + i).openAsync()));
+            var reader = (readersApart ? cluster.client("app" + i, rackOfClient.apply(i)) : client).reader();
+            poll(cluster.await(readers.apply(reader).topics("t" + i).openAsync()));
         }
         offer(0.1, ofSeconds(1));
         run(ofSeconds(1));
