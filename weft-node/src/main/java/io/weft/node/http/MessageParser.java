@@ -220,10 +220,18 @@ public final class MessageParser {
 
         void readText() throws IOException {
             if (isString() && bytes == null) {
-                ByteBuffer encoded = utf8.encode(
-                        CharBuffer.wrap(json.getTextCharacters(), json.getTextOffset(), json.getTextLength()));
-                bytes = Arrays.copyOf(encoded.array(), encoded.limit());
+                bytes = encode(CharBuffer.wrap(json.getTextCharacters(), json.getTextOffset(), json.getTextLength()));
             }
+        }
+
+        /** Text fills as many bytes as it has characters only if it is ASCII, and then needs no second copy. */
+        private byte[] encode(CharBuffer text) throws CharacterCodingException {
+            ByteBuffer ascii = ByteBuffer.allocate(text.remaining());
+            if (utf8.reset().encode(text.mark(), ascii, true).isUnderflow()) {
+                return ascii.array();
+            }
+            ByteBuffer encoded = utf8.encode(text.reset());
+            return Arrays.copyOf(encoded.array(), encoded.limit());
         }
 
         void readBase64() throws IOException {

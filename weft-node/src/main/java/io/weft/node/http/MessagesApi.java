@@ -48,6 +48,7 @@ public final class MessagesApi {
     private final Throttle publishQuota;
     private final Throttle readQuota;
     private final UserShares shares;
+    private final Parsers parsers;
     private final UserClients clients;
     private final NamedPublishers named;
     private final Members members;
@@ -64,6 +65,7 @@ public final class MessagesApi {
         publishQuota = new Throttle(loop, host.accounts(), Direction.PUBLISH);
         readQuota = new Throttle(loop, host.accounts(), Direction.READ);
         shares = new UserShares(loop);
+        parsers = new Parsers(host, loop, memory(MemoryUse.HTTP_REQUESTS).limitBytes());
         clients = new UserClients(this::weft, this::newClient);
         named = new NamedPublishers(loop, this::weft, clients);
         members = new Members(loop, host.settings().get(NodeSettings.NODE_ID), node, this::weft);
@@ -200,6 +202,10 @@ public final class MessagesApi {
                 NodeSettings.address(host.settings()),
                 memory(MemoryUse.HTTP_READS),
                 memory(MemoryUse.HTTP_BATCHES));
+    }
+
+    Parsers parsers() {
+        return parsers;
     }
 
     UserClients clients() {

@@ -53,6 +53,7 @@ final class PublishRequest implements Throttle.Waiter {
     private long paidBytes;
     private boolean hasTurn;
     private boolean complete;
+    private boolean parsing;
     private boolean publishing;
 
     PublishRequest(MessagesApi api, Exchange exchange) {
@@ -149,10 +150,24 @@ final class PublishRequest implements Throttle.Waiter {
     }
 
     private void publish() {
-        Principal principal = Objects.requireNonNull(caller);
         exchange.deadline().clear();
         long nowMs = api.loop().wallMs();
-        List<Line> lines = MessageParser.parse(body, length, defaultTopic, nowMs);
+        parsing = true;
+        api.parsers()
+                .parse(length, () -> MessageParser.parse(body, length, defaultTopic, nowMs))
+                .whenComplete((lines, refusal) -> {
+                    parsing = false;
+                    if (refusal == null) {
+                        exchange.attempt(() -> store(lines, nowMs));
+                    } else {
+                        exchange.fail(refusal);
+                    }
+                    releaseIfIdle();
+                });
+    }
+
+    private void store(List<Line> lines, long nowMs) {
+        Principal principal = Objects.requireNonNull(caller);
         List<String> topics = lines.stream().map(Line::topic).distinct().toList();
         for (String topic : topics) {
             MessagesApi.require(principal, Principal.Right.PUBLISH, topic);
@@ -246,7 +261,7 @@ final class PublishRequest implements Throttle.Waiter {
     }
 
     private void releaseIfIdle() {
-        if (!publishing) {
+        if (!parsing && !publishing) {
             body = EMPTY;
             hold(0);
         }
