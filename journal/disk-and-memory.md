@@ -51,7 +51,7 @@ Five writers kept four synced writes of 2 MiB each in flight. The kinds took nin
 Beside Weft at its peak, a block trace showed the disk idle for only 5 to 6% of the time. It took the large writes at 3.2 to 3.5 GB/s on B, and at 5.0 on C.
 So the log keeps the disk fed, and the disk itself is slower. The likely reason is that one thread of the host copies each write, and shares the way to memory with the nodes and their client, which copy each byte about a dozen times.
 
-The bare 4.6 GB/s is therefore the wrong roofline. On B, 850,000/s writes 2.74 GB/s, which is 90 to 100% of what the log gets, and a peak of 1,050,000 would need 3.4.
+[The bare](alternatives/prototype/roof.c) 4.6 GB/s is therefore the wrong roofline. On B, 850,000/s writes 2.74 GB/s, which is 90 to 100% of what the log gets, and a peak of 1,050,000 would need 3.4.
 That is a bound on this way of moving bytes, not on the hardware. The prototype, which uses a third of the cores, held 850,000/s on B and nearly did on A.
 
 One more copy of each commit, through a ring of 12 MiB, took B's peak from 863,000 to 792,000. So one fewer may gain about as much. **That is the thing to try next:** receive appends straight into the tail cache, and push from it without a copy. [It was tried](write-path-bounds.md), and that gain was not seen.

@@ -9,7 +9,7 @@ Figures are from idle 32-vCPU AMD EPYC virtual machines with one disk, JDK 25, f
 
 ## The disk halves once the files pass about 5 GB
 
-A prototype in C, with real sockets and syncs and nothing else, showed it without Weft. It and the row for 512MiB are from one machine.
+[A prototype in C](alternatives/prototype/proto.c), with real sockets and syncs and nothing else, showed it without Weft. It and the row for 512MiB are from one machine.
 
 | System | Files | Peak, thousand/s |
 | --- | --- | --- |
