@@ -26,7 +26,7 @@ Where limits are equal, what a load adds does not wait for a broker that is away
 ## Cost
 
 A broker stays over a lowered limit for as long as the moves take, which at the lowest `repair.rate` is hours. Beside a dead broker with a higher limit it can grow into half of its free space, until that one is removed.
-A new leader starts afresh, so each election lets a load that outruns the moves double the excess once more.
+A new leader starts afresh, so each election lets a load that outruns the moves double the excess once more. Its share of the disk [falls back](bugs/elections-let-quick-broker-fill-its-disk.md) as the log turns over.
 
 ## The rule, as of 0.6
 

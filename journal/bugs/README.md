@@ -62,6 +62,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-guards-close-without-answer](kafka-guards-close-without-answer.md) | A join after its group's deletion, and a commit after a listener's stall, lost their connections unanswered |
 | [reader-reconnects-without-pause](reader-reconnects-without-pause.md) | In an outage, one reader opened over 100 connections a second |
 | [groups-list-waits-for-each-group](groups-list-waits-for-each-group.md) | `weft groups list` took 47 s for 59,000 groups |
+| [elections-let-quick-broker-fill-its-disk](elections-let-quick-broker-fill-its-disk.md) | After an election, a broker that took more than its share could fill its disk far beyond `retention.bytes` |
 | [crowd-collapses-a-lane](crowd-collapses-a-lane.md) | Thousands of publishers with connections of their own carried half of what 0.5 did |
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |

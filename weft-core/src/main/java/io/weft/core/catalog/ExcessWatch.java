@@ -42,7 +42,7 @@ public final class ExcessWatch {
         final int node;
         final long limit;
 
-        /** What there was when the limit was set, or this leader began, with the segments that were open then. It is 0 if this leader saw a load bring all of it. */
+        /** What there was when the limit was set, or this leader began, with the segments that were open then, less what trims have taken. It is 0 if this leader saw a load bring all of it. */
         long foundBytes;
 
         /** Whether the closed segments alone were over the limit then. */
@@ -141,6 +141,17 @@ public final class ExcessWatch {
             spared.put(excess.node, (long) Math.max(0, Math.min(roomBytes, excess.mostBytes())));
         }
         return spared;
+    }
+
+    /**
+     * A trim takes the oldest bytes, which are the ones that were found. What a load puts in their place gets only its part of the disks,
+     * or each new leader would let a quick broker have more of them for good.
+     */
+    public void onTrimmed() {
+        for (Excess excess : excesses.values()) {
+            long trimmedBytes = excess.limit + excess.bytes - closed.batchBytesOn(excess.node);
+            excess.foundBytes -= Math.max(0, Math.min(excess.foundBytes, trimmedBytes));
+        }
     }
 
     private void note(int node) {

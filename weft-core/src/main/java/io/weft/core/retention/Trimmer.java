@@ -306,6 +306,7 @@ final class Trimmer {
         submit(new TrimLog(position, forced), trimmed -> {
             if (trimmed.start() > from) {
                 dropTarget();
+                excess.onTrimmed();
                 requestMovedNs = leadership.loop().nowNs();
                 unlogged.merge(cause, trimmed.start() - from, Long::sum);
                 if (uncounted) {

@@ -167,6 +167,33 @@ class ExcessTest {
         assertThat(kept * FilledCluster.MESSAGE_BYTES).isBetween(4L << 20, 11L << 20);
     }
 
+    @Test
+    void aLastingLoadGivesBackTheDiskSpaceThatNewLeadersFoundInUse() {
+        FilledCluster filled = filled("1KiB");
+        SimCluster cluster = filled.cluster;
+        cluster.await(filled.weft
+                .admin()
+                .changeSettings(Map.of(
+                        "retention.bytes.4", "4MiB",
+                        "retention.bytes.5", "4MiB")));
+        long usableBytes = 16 << 20;
+        long reservedBytes = 256 << 20;
+        filled.disk(4).setCapacity(reservedBytes + usableBytes);
+        filled.disk(5).setCapacity(reservedBytes + usableBytes);
+        for (int second = 0; second < 200; second++) {
+            filled.publish(60).run(1);
+            if (second % 20 == 0 && second < 140) {
+                int leader = cluster.status().rootLeader();
+                cluster.stop(leader);
+                cluster.start(leader);
+            }
+        }
+
+        // The limit, half of the rest, and an eighth for open segments and the like.
+        assertThat(filled.disk(4).usedBytes()).isBetween(4L << 20, usableBytes * 3 / 4);
+        assertThat(filled.disk(5).usedBytes()).isBetween(4L << 20, usableBytes * 3 / 4);
+    }
+
     private static FilledCluster filled(String repairRate) {
         SimCluster cluster = FilledCluster.withBrokers(2).set("repair.rate", repairRate);
         FilledCluster filled = new FilledCluster(cluster).publish(MESSAGES).settle();
