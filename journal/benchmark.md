@@ -249,6 +249,17 @@ A reader times only the messages of its own process, as clocks differ, unless bo
 
 `weft bench ordering` sends descriptors straight to the shards. One batch in eight comes before its predecessor, 1% come twice, and one in 10,000 leaves a gap, half of which end in a loss. Without `--rate`, its latency is mostly that of the `--window` in the queue.
 
+These fields of its JSON are not in the manual:
+
+| JSON field | Meaning |
+| --- | --- |
+| `acked_bytes_per_s`, `delivered_bytes_per_s` | Bytes of values only |
+| `messages` | Totals with warm-up and drain: `acknowledged`, `acknowledged_and_read`, `delivered`, `lost`, `unknown`, `unanswered`, `unsent`, `undelivered` |
+| `client_gc_ms` | How long the collector stopped the benchmark itself in the measured seconds. It is not taken out of the latencies |
+| `client_errors`, `open_seconds` | Failed calls that the run carried on after, and the time to open all publishers |
+| `timeline` | For each second: `acked`, `delivered`, `ack_p99_ms`, `ack_max_ms`, `delivery_p99_ms`, `delivery_max_ms`. The warm-up's seconds are negative |
+| `workload`, `histograms` | Every setting in force, and HdrHistograms in microseconds for merging |
+
 ### `bench/point`
 
 It needs `fio` to time the bare disk first, on files as large as the cluster's.
@@ -317,7 +328,11 @@ Links and batches are divided by `--scale`. It prints the share of the links tha
 A second is `disturbed` if its ack p99 or its slowest delivery is over twice the usual one. The report lists such seconds, so faults made from outside
 show too. After a fault, the cluster is `normal` from the first three calm seconds in a row. A second's p99 is that of its worst client.
 
+`bench/starved` cuts a client's own link to a third, and prints how quickly its backlog drains afterwards. `bench/first-failover` prints when the election, the takeovers and the verdict of a new cluster's first failover ended.
+
 ### Other systems
+
+The scripts build `bench/peers` with `-Ppeers`, and `weft bench --driver` loads its drivers. The case `memory` has no servers, and shows the cost and the limit of the benchmark itself.
 
 `--peer-set` takes `idle-us` (50) and `window-mib` (4) for Aeron. For BookKeeper it takes `window` (64 entries),
 `entry-kib` (256) and any setting of a bookie.

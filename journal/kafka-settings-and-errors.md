@@ -69,6 +69,7 @@ loads both when it starts. Snappy's copy is deleted at once, or every kill would
 
 - A part of a compressed batch, `__weft_log` and messages from Weft's own clients come uncompressed.
 - In a compacted partition that has lost records, the earliest offset may also pass some that compaction has dropped.
+- Towards the 1 MiB of a bucket's groups, each partition's offset counts 24 bytes, its name and its metadata.
 - `max.message.bytes` is not enforced for a topic that release 0.1 created.
 - In Weft's client, a copy of a record that is published with its `routing()` and its `partition()` keeps both its slot and its partition. `KafkaPartitions.partitioning(view)`, modulo the number of partitions, is the partition of any message.
 - A key of less than 2 MiB has the same slot in every partition. A message with a partition of its own is always stored with zstd.

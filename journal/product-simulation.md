@@ -99,3 +99,14 @@ The first version of the rule was too strict. It kept a key's last message in ea
 and forgot that a reader which crashes before it stores its place is told again.
 
 On 0fde80d2, with scattered keys and racks, 198 of the seeds 7000 to 7199 pass. The other two found [a dropped tombstone that a floor passed](bugs/model-notice-names-later-position.md), and [a hidden one that was shown](bugs/model-late-compaction-shows-hidden-tombstone.md).
+
+## What checks what, as of 0.6
+
+| Checked | By |
+| --- | --- |
+| After each of the root's commands: no floor or start falls, and files and recorded losses cover each series | `RootWatch` |
+| A setting, a command or an accepted plan allowed the removal of each message, at the moment when the root removed it | `RemovalCheck` |
+| Each reader gets every other message, on every path. It is told of each real loss, and of no other | `Account` |
+| Unless it is told of a loss, a reader of a compacted topic ends on each key's true state | `KeyStates` |
+| A record has one offset. Only a forced trim or a new history changes it, and then it rises | `OffsetBook` |
+| No condition passes over a message of its key | `Writers` |
