@@ -13,6 +13,8 @@ So the list waited for about 9,000 commits in a row, however slow the disk made 
 | Before, with a profiler | 12 s | 47 s |
 | Now | 12 s | 18 s |
 
+That test took 67 s beside other work, and now takes 18 s on a quieter machine.
+
 **Test.** `LagsByNameTest`.
 
 **Cost.** One more question for each 32 groups that have no lag, or while a node of release 0.5 answers.

@@ -3,7 +3,7 @@
 **Fixed.** Found by seeds 4 and 10 of the product simulation. No release has it.
 
 **How it showed.** The simulation waited in vain "until Kafka's transaction has its outcome", as its fenced producer asked for a new epoch for ever.
-Seed 10 seemed to fail by chance. But its failing run was on a commit from before the simulated listener saw closes, and the passing one was after it.
+Seed 10 seemed to fail by chance. But its failing run was on a commit from before the simulated listener saw closes, and the passing one was after it. On the earlier commit two runs log the same 5,000 lines, with that loop.
 
 **Cause.** An opening replaced any epoch while its connection was open, and the network can hold the close as well.
 
