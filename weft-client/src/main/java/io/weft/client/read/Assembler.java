@@ -82,6 +82,7 @@ public final class Assembler implements ChunkSource {
     private int stalledTicks;
     private int unheardTicks;
     private boolean allCut = true;
+    private boolean asking = true;
     private boolean closed;
 
     /** Reads all messages of a range that is not empty, on a node's loop. */
@@ -148,6 +149,12 @@ public final class Assembler implements ChunkSource {
     /** Whether it waits for replicas, and not just for the index. */
     public boolean isFetching() {
         return !pending.isEmpty();
+    }
+
+    /** It begins no more windows. Returns how far those that it has begun will take it. */
+    public long stopAsking() {
+        asking = false;
+        return unstarted == null ? cutPosition : unstarted.firstPosition();
     }
 
     @Override
@@ -229,7 +236,7 @@ public final class Assembler implements ChunkSource {
 
     private void cut() {
         takeReleased();
-        while (!closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
+        while (asking && !closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
             if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
                 break;

@@ -24,6 +24,7 @@ final class Gathering implements ChunkSource.Listener {
     private static final int STALLED_TICKS = 24;
 
     final Stripe stripe;
+    final long beganBeat;
 
     private final Head head;
     private final Sources sources;
@@ -59,6 +60,7 @@ final class Gathering implements ChunkSource.Listener {
         this.limit = limit;
         this.askedBeat = head.beats();
         this.builtBeat = askedBeat;
+        this.beganBeat = askedBeat;
         stripe.gatherings.put(from, this);
         sources.refreshRecentPosition();
         openSource(false);
@@ -84,14 +86,31 @@ final class Gathering implements ChunkSource.Listener {
 
     /** Whether it may be waiting for a batch that cannot be read, and that not every part needs. */
     boolean isStuck() {
-        return source instanceof Assembler assembler
-                && assembler.isFetching()
-                && source.stalledTicks() > STALLED_TICKS / 3;
+        return source != null && isFetching() && source.stalledTicks() > STALLED_TICKS / 3;
     }
 
-    /** For choosing one to close when there are too many. The lowest goes first, and none that is needed. */
+    /**
+     * For choosing one to close when there are too many. The lowest goes first, and none that is needed. One that is only slow is needed,
+     * since the next would be slower still for all that it has asked for in vain.
+     */
     long spareRank() {
-        return !waiting.isEmpty() && head.beats() - builtBeat < QUIET_BEATS ? Long.MAX_VALUE : builtBeat;
+        boolean isWanted = !waiting.isEmpty() || head.beats() - askedBeat <= 1;
+        boolean isIdle = !isFetching() && (source == null || source.stalledTicks() == 0);
+        boolean hasNoNews = !isReplay && isIdle && head.beats() - builtBeat >= QUIET_BEATS;
+        return !isWanted || hasNoNews ? builtBeat : Long.MAX_VALUE;
+    }
+
+    boolean isLate() {
+        return isReplay;
+    }
+
+    boolean hasHadTurn() {
+        return fetchedPosition > began && head.beats() - beganBeat >= QUIET_BEATS;
+    }
+
+    /** Has it end with what it has asked for. */
+    void endTurn() {
+        endAt(source instanceof Assembler assembler ? assembler.stopAsking() : fetchedPosition, successor);
     }
 
     void add(Demand demand) {
@@ -215,6 +234,10 @@ final class Gathering implements ChunkSource.Listener {
             closeSource();
             openSource(false);
         }
+    }
+
+    private boolean isFetching() {
+        return source instanceof Assembler assembler && assembler.isFetching();
     }
 
     private void serve() {

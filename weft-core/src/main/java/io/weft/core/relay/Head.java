@@ -7,6 +7,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.ThrottledTask;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A part that nothing covers gets a stripe of its own. Gatherings that are near each other are then joined into one of a wider
  * stripe, and one that takes in more than is still wanted goes on in a narrower. A late reader is only an older position in these.
+ * If there are more of those than places, they queue, and take turns.
  */
 final class Head {
     private static final int MAX_GATHERINGS = 256;
+
+    /** So many gatherings at the tail never wait behind late ones, or give way to them. */
+    private static final int KEPT_FOR_TAIL = MAX_GATHERINGS / 2;
+
     private static final int MAX_STRIPES = 2 * MAX_GATHERINGS;
     private static final int MOST_BUFFER_BYTES = 16 << 20;
     private static final int LEAST_BUFFER_BYTES = 256 << 10;
@@ -51,6 +59,10 @@ final class Head {
     private final BatchReader batches = new BatchReader();
     private final Map<Filter, Stripe> stripes = new LinkedHashMap<>();
     private final List<Demand> putOff = new ArrayList<>();
+
+    /** They wait for a place among the gatherings. */
+    private final ArrayDeque<Demand> queue = new ArrayDeque<>();
+
     private final Set<Gathering> due = new LinkedHashSet<>();
     private final AtomicInteger frames = new AtomicInteger();
     private final ThrottledTask sealing;
@@ -137,6 +149,18 @@ final class Head {
     }
 
     private void route(Demand demand, int nearPositions) {
+        if (!place(demand, nearPositions, () -> queue.isEmpty() || mayPassQueue(demand))) {
+            queue.add(demand);
+        }
+    }
+
+    private boolean mayPassQueue(Demand demand) {
+        return !sources.isOld(demand.from())
+                && gatherings().stream().filter(each -> !each.isLate()).count() < KEPT_FOR_TAIL;
+    }
+
+    /** Returns false if it needs a gathering of its own, and gets none. */
+    private boolean place(Demand demand, int nearPositions, BooleanSupplier mayBegin) {
         long start = sources.start();
         if (demand.from() < start) {
             demand.onFailure().accept(new Failure(Failure.Code.TRIMMED, "the first position kept is " + start));
@@ -144,14 +168,41 @@ final class Head {
             keepBeating();
             Gathering gathering = nearest(demand);
             if (gathering == null || demand.from() - gathering.fetchedPosition() > nearPositions) {
-                gathering = begin(demand);
+                gathering = mayBegin.getAsBoolean() ? begin(demand) : null;
             }
             if (gathering == null) {
-                putOff.add(demand);
-            } else {
-                gathering.stripe.noteWanted(demand.part());
-                gathering.add(demand);
+                return false;
             }
+            gathering.stripe.noteWanted(demand.part());
+            gathering.add(demand);
+        }
+        return true;
+    }
+
+    /** Gives the places that are free to those who have waited longest, and ends as many turns as there are others. */
+    private void serveQueue() {
+        List<Demand> queued = List.copyOf(queue);
+        queue.clear();
+        for (Demand demand : queued) {
+            if (!place(demand, 0, queue::isEmpty)) {
+                queue.add(demand);
+            }
+        }
+        if (!queue.isEmpty()) {
+            List<Gathering> all = gatherings();
+            Stream<Gathering> narrowest = all.stream()
+                    .filter(each -> !each.isLate())
+                    .sorted(Comparator.comparingLong(each -> -each.stripe.filter.size()))
+                    .skip(KEPT_FOR_TAIL);
+            Stream.concat(all.stream().filter(Gathering::isLate), narrowest)
+                    .filter(Gathering::hasHadTurn)
+                    .sorted(Comparator.comparingLong(each -> each.beganBeat))
+                    .limit(queue.size())
+                    .forEach(Gathering::endTurn);
+        }
+        if (beats % Demand.MOST_BEATS == 0) {
+            putOff.addAll(0, queue);
+            queue.clear();
         }
     }
 
@@ -255,6 +306,7 @@ final class Head {
         gatherings().forEach(Gathering::beat);
         List.copyOf(stripes.values()).forEach(this::narrow);
         joinNeighbours();
+        serveQueue();
         putOff.forEach(demand -> demand.onBlocks().accept(List.of()));
         putOff.clear();
         evict();
