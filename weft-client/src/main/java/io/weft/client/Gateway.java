@@ -114,9 +114,9 @@ public final class Gateway {
         return reader.show(Duration.ZERO, maxMessages, taker);
     }
 
-    /** Whether the next poll would take on an assignment. */
-    public static boolean hasNews(Reader member) {
-        return member.inbox.peekAssignment() != null;
+    /** Takes on a new assignment as a poll would, but neither hands a message over nor has one counted. */
+    public static void takeNews(Reader member) {
+        member.takeNews();
     }
 
     public static Slots slots(Reader member) {

@@ -12,7 +12,6 @@ import io.weft.client.read.PollWatch;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.protocol.feed.Slots;
-import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.PassedFloors;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class Reader implements AutoCloseable {
     private final Weft weft;
     private final ReadLoop home;
-    private final ReadOptions options;
     private volatile Runnable onNews = () -> {};
     final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor;
@@ -53,6 +51,7 @@ public final class Reader implements AutoCloseable {
     private final PollWatch polls;
     private final ReaderSource supply;
     private final Seeker seeker;
+    private final @Nullable Reassigning reassigning;
 
     /** Whether {@link #position} has been called since the last poll. */
     private boolean watched;
@@ -75,7 +74,6 @@ public final class Reader implements AutoCloseable {
         this.floors = floors;
         this.weft = weft;
         this.home = home;
-        this.options = options;
         this.owned = new AssignedSlots(options.slots());
         this.cursor = new Cursor(owned);
         this.announcer = new SlotAnnouncer(this, listener);
@@ -87,6 +85,9 @@ public final class Reader implements AutoCloseable {
         this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, counts, this::onLost);
         this.supply = new ReaderSource(home, options, delivery, membership, until);
         this.seeker = new Seeker(delivery, supply);
+        this.reassigning = membership == null
+                ? null
+                : new Reassigning(home, options.group(), membership, delivery, supply, seeker, announcer);
         this.commits =
                 membership == null ? null : new Commits(owned, accepted, cursor, home, membership, seeker::sought);
         this.transactions = commits == null ? null : new ReaderTransactions(this, options.group(), commits, seeker);
@@ -109,7 +110,7 @@ public final class Reader implements AutoCloseable {
             return CompletableFuture.completedFuture(reader);
         }
         return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
-            reader.adoptAssignment();
+            inGroup(reader.reassigning).adoptLatest();
             return reader;
         });
     }
@@ -200,9 +201,7 @@ public final class Reader implements AutoCloseable {
         seeker.forgetTold();
         try {
             for (boolean waited = false; ; waited = true) {
-                adoptAssignment();
-                announcer.hold(owned.slots());
-                announcer.rethrow();
+                takeNews();
                 if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < end()) {
                     supply.stop(end());
                 }
@@ -432,24 +431,13 @@ public final class Reader implements AutoCloseable {
         seeker.onLost(kept);
     }
 
-    private void adoptAssignment() {
-        Assignment next = membership == null ? null : inbox.takeAssignment();
-        if (membership == null || next == null) {
-            return;
+    /** How each poll begins. */
+    void takeNews() {
+        if (reassigning != null) {
+            reassigning.adoptLatest();
         }
-        owned.skip(membership.skipped());
-        Slots lost = owned.lostBy(next);
-        announcer.lose(lost);
-        owned.disown(lost);
-        announcer.revoke(owned.revokedBy(next));
-        if (owned.adopt(next, cursor.position())) {
-            supply.stop(cursor.position());
-            accepted.acceptAsGroup(owned.gained(), options.group(), next.positions());
-            supply.subscribe(owned.lowest(), owned.lowest() <= seeker.sought());
-        }
-        if (!next.revoked().isEmpty()) {
-            Weft.start(home.loop(), membership.release(next));
-        }
+        announcer.hold(owned.slots());
+        announcer.rethrow();
     }
 
     private Commits commits() {

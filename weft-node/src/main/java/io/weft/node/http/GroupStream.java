@@ -81,7 +81,7 @@ final class GroupStream implements GroupListener {
     /** Whether it has been asked to commit since the last message. */
     private boolean isPaused;
 
-    /** Ends a poll before a message for which the client has no room. */
+    /** Ends a poll before a message that must wait for a commit. */
     private static final class NoRoom extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -191,8 +191,9 @@ final class GroupStream implements GroupListener {
                 return 0;
             }
         }
-        boolean hasRoom = receipts().unreturned() < (counts ? 1 : room());
-        if (!hasRoom && !Gateway.hasNews(reader())) {
+        if (receipts().unreturned() >= (counts ? 1 : room())) {
+            Gateway.takeNews(reader());
+            announceChanges(printer);
             return 0;
         } else if (counts && onlySmall) {
             throw new LargeLine();
@@ -202,9 +203,6 @@ final class GroupStream implements GroupListener {
             int polled =
                     Gateway.poll(reader(), counts ? (int) Math.min(maxUncommitted, ROUND_MESSAGES) : 1, message -> {
                         announceChanges(printer);
-                        if (!hasRoom) {
-                            throw new NoRoom();
-                        }
                         if (!message.isReadable() && !receipts().isAllStored()) {
                             // It ends the stream, which then takes no commit.
                             pause(printer);

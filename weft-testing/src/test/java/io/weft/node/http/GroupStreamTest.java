@@ -213,6 +213,25 @@ class GroupStreamTest extends HttpScene {
     }
 
     @Test
+    void nothingIsCountedWhileItsClientWorksAndOthersComeAndGo() {
+        publish(0, 2);
+        SimCall member = http.get(1, JOIN + "&count_deliveries=true&max_uncommitted=1");
+        JsonNode paused = notice(hear(member, 1), "paused");
+        for (int round = 0; round < 4; round++) {
+            SimCall standby = http.get(2, JOIN);
+            hear(standby, 1);
+            standby.close();
+            hear(member, 1);
+        }
+
+        expect(200, commit(2, paused));
+        assertThat(hear(member, 1))
+                .filteredOn(line -> line.has("position"))
+                .extracting(line -> line.get("earlier_deliveries").asInt())
+                .containsExactly(0);
+    }
+
+    @Test
     void aNodeThatStopsHandsItsMembersKeysOnAtOnce() {
         SimCall first = http.get(1, JOIN);
         hear(first, 1);
