@@ -57,6 +57,11 @@ public final class SimHttp {
         return post(node, "/v1/groups/" + group + "/commit", "{\"receipt\":\"" + receipt + "\"}");
     }
 
+    /** The same from a paced member that wants more at once. */
+    public SimCall commitForMore(int node, String group, String receipt) {
+        return post(node, "/v1/groups/" + group + "/commit", "{\"receipt\":\"" + receipt + "\",\"more\":true}");
+    }
+
     /** As when the clients' processes end. */
     public void closeAll() {
         open.forEach(SimCall::close);

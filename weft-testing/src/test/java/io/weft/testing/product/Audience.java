@@ -25,6 +25,9 @@ final class Audience {
     /** By their names. */
     final Map<String, Account> groups = new TreeMap<>();
 
+    /** What heads had both gathered and sent to readers, at the audit at which that was most. A restart forgets it. */
+    long bytesThroughHeads;
+
     private final Stage stage;
     private final OffsetBook book;
     private final List<Follower> followers = new ArrayList<>();
@@ -107,6 +110,9 @@ final class Audience {
             stage.world.run(ofSeconds(1));
         }
         stage.ledger.settle();
+        double passed = Math.min(
+                stage.cluster.metric("weft.relay.pulled.bytes"), stage.cluster.metric("weft.relay.sent.bytes"));
+        bytesThroughHeads = Math.max(bytesThroughHeads, (long) passed);
         assertThat(followers.stream().filter(follower -> !follower.isDone()))
                 .as("readers that do not reach the end, %d", end)
                 .isEmpty();

@@ -37,7 +37,7 @@ final class HttpFollower extends Follower {
         this.group = group;
         this.isShared = isShared;
         this.target = "/v1/messages?follow=true&accept_loss=true&group=" + group + "&shared=" + isShared
-                + stage.oneOf("", "&max_uncommitted=20", "&count_deliveries=true")
+                + stage.oneOf("", "&max_uncommitted=20", "&count_deliveries=true", "&paced=true")
                 + topics.stream().map(topic -> "&topic=" + topic).collect(Collectors.joining());
     }
 
@@ -158,7 +158,10 @@ final class HttpFollower extends Follower {
             commit = null;
         }
         if (commit == null && receipt != null && (isCommitDue || isHurried() || stage.random.nextInt(4) == 0)) {
-            commit = stage.http.commit(stage.pick(stage.cluster.ids()), group, receipt);
+            int node = stage.pick(stage.cluster.ids());
+            commit = isHurried() && target.contains("&paced")
+                    ? stage.http.commitForMore(node, group, receipt)
+                    : stage.http.commit(node, group, receipt);
             isCommitDue = false;
             receipt = null;
         }

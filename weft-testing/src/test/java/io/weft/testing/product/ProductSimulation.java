@@ -35,7 +35,7 @@ public final class ProductSimulation {
     private final Standbys standbys;
 
     /** What a run did. Two runs of one seed give equal results. */
-    record Result(int acknowledged, long checkedCommands, long events) {}
+    record Result(int acknowledged, long checkedCommands, long bytesThroughHeads, long events) {}
 
     private ProductSimulation(long seed) {
         stage = new Stage(seed);
@@ -88,7 +88,7 @@ public final class ProductSimulation {
                 restore();
             }
         }
-        return new Result(stage.ledger.messages.size(), watch.commands(), stage.world.eventCount());
+        return new Result(stage.ledger.messages.size(), watch.commands(), audience.bytesThroughHeads, stage.world.eventCount());
     }
 
     private void playRound() {
