@@ -9,7 +9,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | Bug | What happened |
 | --- | --- |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
-| [good-job-beside-poison-is-set-aside](good-job-beside-poison-is-set-aside.md) | A good message beside a poison one can reach a count of 3 before its job has run |
 | [own-zone-slow-on-uneven-links](own-zone-slow-on-uneven-links.md) | On uneven links, publishers with their own connections wait longer in zones |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -63,6 +62,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [reader-reconnects-without-pause](reader-reconnects-without-pause.md) | In an outage, one reader opened over 100 connections a second |
 | [groups-list-waits-for-each-group](groups-list-waits-for-each-group.md) | `weft groups list` took 47 s for 59,000 groups |
 | [elections-let-quick-broker-fill-its-disk](elections-let-quick-broker-fill-its-disk.md) | After an election, a broker that took more than its share could fill its disk far beyond `retention.bytes` |
+| [good-job-beside-poison-is-set-aside](good-job-beside-poison-is-set-aside.md) | A good message could reach a count of 3 before its job had run, when members came and went |
+| [late-readers-close-each-others-gatherings](late-readers-close-each-others-gatherings.md) | With more filters than a head can gather at once, late readers stood still |
 | [crowd-collapses-a-lane](crowd-collapses-a-lane.md) | Thousands of publishers with connections of their own carried half of what 0.5 did |
 | [unreturned-messages-are-counted](unreturned-messages-are-counted.md) | Messages for which a poll had no room were counted as handed out, and good ones reached 3 |
 | [subscribers-crowd-out-readers](subscribers-crowd-out-readers.md) | With little memory for filters, hundreds of readers stood still with no error |

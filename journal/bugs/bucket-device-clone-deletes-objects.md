@@ -19,4 +19,7 @@ The hold of interrupted jobs was to go too. It stays, because the root's old log
 
 **What remains.** A clone that includes the processes' memory makes no start, and is not noticed.
 
+**Why no fix is possible.** Take two runs. In one, the machines are paused and go on. In the other they are paused, and a clone goes on while the original stays paused. The processes that run have the same memory, disks, addresses and bucket, and hear the same.
+They must delete what they trim in the first run, and must not in the second. A lease or a conditional write in the bucket gives it to whichever goes on first, which may be the clone. `SharedBucketTest.norDoesACloneWithTheirMemory` is expected to fail.
+
 **Test.** In `SharedBucketTest`: `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects`, `norAreVotersThatCrashWhileOneRunsOn` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.

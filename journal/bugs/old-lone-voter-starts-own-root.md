@@ -1,6 +1,6 @@
 # After f was raised from 0, the old voter on a disk image from before started a root of its own
 
-**Open in part.** It was found by reading [the design of the raise](../changing-f.md#seats), and the manual warned of it. It takes one failure, where the cluster promises to survive one.
+**Fixed if a call reaches it. Otherwise no fix is possible.** It was found by reading [the design of the raise](../changing-f.md#seats), and the manual warned of it. It takes one failure, where the cluster promises to survive one.
 
 **How it showed.** In the simulator a node ran alone, had its disk copied, got two more nodes and f = 1, and came back on that copy with its old `seeds`. In four of five timings it led a second root within milliseconds,
 with every link intact. Such a root acknowledges messages at positions that the cluster has given to others. Once the two met, nodes stopped as they do after a rollback.
@@ -13,7 +13,23 @@ with every link intact. Such a root acknowledges messages at positions that the 
 
 **Cost.** A cluster with one voter restarts up to 1.5 s later.
 
-**What remains.** If no call reaches the node in that time, nothing tells it from a node that has always been alone: its disk, its settings and what it hears are the same. A raise cannot change a copy that was made before it.
-That root serves the clients that reach it until it meets one of the others. It then stops for good, the others stop once, and what it has acknowledged is not in their log. Waiting for the other `seeds` would not end this, since an image has the old settings too.
+**What remains.** If no call reaches the node in that time, its root serves the clients that reach it until it meets one of the others. It then stops for good, the others stop once, and what it has acknowledged is not in their log.
 
-**Tests.** In `ChangingFaultsTest`, `theOldLoneVoterOnADiskFromBeforeARaiseFollowsTheOthers`. `ifNoCallReachesItInTimeItsRootStopsOnceTheyMeet` shows what remains, and no test is expected to fail.
+**Why no fix is possible.** Take a node that runs alone, and loses power. Its disk is copied while it is off.
+
+| Run | Meanwhile | It starts on that disk, and a new client publishes | It must |
+| --- | --- | --- | --- |
+| 1 | Nothing happens | No other node exists | Acknowledge, or a cluster of one node never restarts |
+| 2 | It ran on, got two more nodes and f = 1, and lost that state | The network drops all to and from the others | Not acknowledge |
+
+The node has the same disk and settings in both, and gets the same bytes. The others did not exist when the copy was made, so it names nobody to wait for, and the raise cannot change it. A partition may outlast any wait.
+So whatever the node does is wrong in one run.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Wait for the other `seeds` | The image has the old settings too |
+| Ask the bucket | Most such clusters have none yet, and one that is out of reach would stop run 1 |
+| Clients bring the latest term that they have seen | A new client has none |
+| An operator confirms each start of a lone voter | It gives up run 1, for every cluster of one node after every power cut |
+
+**Tests.** In `ChangingFaultsTest`, `theOldLoneVoterOnADiskFromBeforeARaiseFollowsTheOthers`. `ifNoCallReachesItInTimeItsRootStopsOnceTheyMeet` shows what remains, and `itDoesNotLeadEvenIfNoCallReachesIt` is expected to fail.

@@ -1,6 +1,6 @@
 # If a floor hid a key's newer value before format 6, an older value in another partition stays
 
-**Fixed wherever the log still has the hidden message. The rest cannot be fixed,** and its test shows why instead of being expected to fail. Found by an independent test on real processes.
+**Fixed wherever the log still has the hidden message. The rest cannot be fixed.** Found by an independent test on real processes.
 
 **How it showed.** In two rolling upgrades from 0.5, new readers afterwards got the older value of 13 and of 6 keys, untold. In one of 53 reads, a client of 0.5 also got replaced values from upgraded nodes, although it named only the compacted topic.
 
@@ -37,4 +37,4 @@ There it got the older value, and passed over the hidden one. It also began in t
 
 **Fix.** If all its topics are compacted, such a client gets only clean files below an uneven floor that it passes over, and waits for them as newer clients do.
 
-**Tests.** `DroppedSuccessorsTest`, whose `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` has the two runs, and `OldReadersUnderFloorsTest`.
+**Tests.** `DroppedSuccessorsTest`, whose `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` has the two runs and whose `theOlderValueGoesEvenThen` is expected to fail, and `OldReadersUnderFloorsTest`.

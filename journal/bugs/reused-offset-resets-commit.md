@@ -29,5 +29,5 @@ The group repeats records from the earliest offset on, as it would after any ren
 
 **What to do.** Set `auto.offset.reset=earliest`. Such a consumer then repeats records, and skips none that is kept.
 
-**Tests.** `ReusedOffsetsTest` shows that both consumers hold 70, and that the group which committed it before skips nothing. `KafkaStampedCommitsTest` shows that a commit of it afterwards stays as it is.
+**Tests.** `ReusedOffsetsTest` shows that both consumers hold 70, and that the group which committed it before skips nothing. Its `norDoesAConsumerThatHasNotCommitted` is expected to fail. `KafkaStampedCommitsTest` shows that a commit of it afterwards stays as it is.
 `RenumberedOffsetsTest.aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss` requires the error for the other consumer, after the same trim and deletion.

@@ -38,4 +38,4 @@ In one run, two flooding librdkafka producers also kept their user's three HTTP 
 
 **What remains, and why no fix exists.** Java's producer fails a batch when `delivery.timeout.ms` has passed since its creation, even while the batch is under way. The request does not say when that is:
 a record's timestamp is the program's to choose, and the setting is not sent. So take two runs with the same bytes at the same times, in one of which the batch expires a moment after it was sent. The listener must
-treat both alike, and it must store the other one. Kafka has the same limit. The window is now one round trip and one commit, where it was the wait in line.
+treat both alike, and it must store the other one. Kafka has the same limit. The window is now one round trip and one commit, where it was the wait in line. `KafkaExpiryTest` is expected to fail.

@@ -17,6 +17,9 @@ In 3 of 12 pairs in one run, and 4 of 12 in another, those members or their grou
 | Where | What |
 | --- | --- |
 | The simulator, about 100 seeds, on the code of then and of now | 1 to 10 relays, up to 16 groups of 4, delays, and topics that end up to 1.5 s after the leaves. Some had thin links at the brokers, and retention |
+| `TakeoverUnderOverloadTest`, 60 seeds | 2 to 4 relays, members that share clients, nodes that are starved, slow or on thin links, and topics that end one after another |
 | Real processes on one machine, 16 pairs | Two relays, 12 MB/s for each topic, and one process that ends 0 to 2 s before the other |
+
+Reading the code found one wait without a bound that would look the same. An index server that has skipped epochs waits for the epoch log to store them, and sends heartbeats meanwhile. Nothing shows that it happened there.
 
 **Next time.** `weft bench` now logs each member that gives up, with its slots, its position, its group's commit and the end.

@@ -11,6 +11,6 @@
 
 **What remains.** A reader that may not read every topic can only subscribe. It waits for room, and fails only at its `stallTimeout`.
 
-With ample memory and two busy cores, one reader of that crowd stood for 56 s. That was not reproduced: in the simulator, where work takes no time, 900 such late readers catch up within 0.5 s, and keep up when both relays die afterwards.
+With ample memory and two busy cores, one reader of that crowd stood for 56 s. That had [another cause](late-readers-close-each-others-gatherings.md).
 
 **Test.** `CrowdedReadersTest.readersForWhoseFiltersNoFeedServerHasRoomKeepUp`.

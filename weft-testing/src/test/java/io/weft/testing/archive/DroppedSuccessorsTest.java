@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A floor hides a key's last message, and the topic's files have dropped it without flagging the older one in another partition. Release
@@ -93,6 +94,20 @@ class DroppedSuccessorsTest {
                 .toList();
 
         assertThat(buckets.get(0)).isNotEmpty().containsExactlyInAnyOrderEntriesOf(buckets.get(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replaced-value-from-before-upgrade-stays.md",
+            withExceptions = AssertionError.class)
+    void theOlderValueGoesEvenThen() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        dropHidden(log, List.of("split"), List.of("split"), 12);
+        log.trimAll();
+        log.world.run(ofSeconds(120));
+        log.set("t", COMPACT);
+
+        assertThat(log.read("t")).isEmpty();
     }
 
     /** Writes some keys in partition 0 and then some in 1, which it hides and has the files drop. Returns the floor. */

@@ -76,7 +76,9 @@ class DeliveryCountsModelTest {
         List<Message> messages = reader.poll(Duration.ZERO, random.nextBoolean() ? 1 + random.nextInt(5) : 1_000);
         for (Message message : messages) {
             int earlier = handed.merge(message.position(), 1, Integer::sum) - 1;
-            assertThat(message.earlierDeliveries()).as("the count of %s", message).isEqualTo(earlier);
+            assertThat(message.earlierDeliveries())
+                    .as("the count of %s", message)
+                    .isEqualTo(earlier);
             if (earlier >= 2) {
                 assertThat(messages).containsExactly(message);
             }
@@ -85,7 +87,9 @@ class DeliveryCountsModelTest {
     }
 
     private App open() {
-        return scene.app("worker-" + opened++, builder -> builder.group("g").sharedByKey().countDeliveries())
+        return scene.app(
+                        "worker-" + opened++,
+                        builder -> builder.group("g").sharedByKey().countDeliveries())
                 .polling(false);
     }
 

@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is known of offsets that lie below the first position on the brokers' disks. */
 class OffsetsBelowTheDisksTest {
@@ -46,6 +47,20 @@ class OffsetsBelowTheDisksTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void afterARecoveryAConsumerIsToldOfATrimIfACountIsLeftAndElseGoesOnAtTheStart(boolean indexersForgetToo) {
+        SimFetching.Fetched fetched = fetchTrimmedAfterARecovery(indexersForgetToo);
+        assertThat(fetched.error()).isEqualTo(indexersForgetToo ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetched.next()).isEqualTo(indexersForgetToo ? fetched.earliest() : 20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/model-recovery-hides-trim-from-kafka.md",
+            withExceptions = AssertionError.class)
+    void itIsToldEvenIfNoCountIsLeft() {
+        assertThat(fetchTrimmedAfterARecovery(true).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    private static SimFetching.Fetched fetchTrimmedAfterARecovery(boolean indexersForgetToo) {
         SimCluster cluster = new SimCluster(1, 1);
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
@@ -67,8 +82,6 @@ class OffsetsBelowTheDisksTest {
                 .connect()
                 .fetch(Map.of(new TopicPartition("t", 0), 20L), 1 << 20, 100);
 
-        SimFetching.Fetched fetched = cluster.await(fetch).get(0);
-        assertThat(fetched.error()).isEqualTo(indexersForgetToo ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(fetched.next()).isEqualTo(indexersForgetToo ? fetched.earliest() : 20);
+        return cluster.await(fetch).get(0);
     }
 }

@@ -7,6 +7,7 @@ import io.weft.testing.kafka.SimFetching.Seen;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A renumbering gives a record the offset that a later one had. Then the earlier record is deleted, and the later one kept. */
 class ReusedOffsetsTest extends OnRenumberedLog {
@@ -43,6 +44,14 @@ class ReusedOffsetsTest extends OnRenumberedLog {
     @Test
     void aGroupThatCommittedBeforeTheRenumberingSkipsNothing() {
         assertThat(consume(cluster.await(listener.committed("g", PARTITION))))
+                .extracting(Seen::position)
+                .containsAll(positions().subList(COMMITTED, 100));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/reused-offset-resets-commit.md", withExceptions = AssertionError.class)
+    void norDoesAConsumerThatHasNotCommitted() {
+        assertThat(consume(before.get(COMMITTED).offset()))
                 .extracting(Seen::position)
                 .containsAll(positions().subList(COMMITTED, 100));
     }

@@ -88,7 +88,8 @@ public final class ProductSimulation {
                 restore();
             }
         }
-        return new Result(stage.ledger.messages.size(), watch.commands(), audience.bytesThroughHeads, stage.world.eventCount());
+        return new Result(
+                stage.ledger.messages.size(), watch.commands(), audience.bytesThroughHeads, stage.world.eventCount());
     }
 
     private void playRound() {

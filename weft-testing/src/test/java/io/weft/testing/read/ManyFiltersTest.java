@@ -96,11 +96,12 @@ class ManyFiltersTest {
                     .filter(position -> position < scene.end())
                     .toList();
             long reached = reader.position();
-            assertThat(read).isEqualTo(scene.log.subMap(at, reached).entrySet().stream()
-                    .filter(entry -> entry.getValue().topic().equals(topic)
-                            && Message.slotOf(entry.getValue().key()) % shares == share)
-                    .map(entry -> entry.getKey())
-                    .toList());
+            assertThat(read)
+                    .isEqualTo(scene.log.subMap(at, reached).entrySet().stream()
+                            .filter(entry -> entry.getValue().topic().equals(topic)
+                                    && Message.slotOf(entry.getValue().key()) % shares == share)
+                            .map(entry -> entry.getKey())
+                            .toList());
             stoodMs = reached == at ? stoodMs + LOOK_MS : 0;
             at = reached;
             return stoodMs;

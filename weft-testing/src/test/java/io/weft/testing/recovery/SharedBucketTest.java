@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two roots with one past use the same bucket: old copies of the disks run for a while, and then the latest come back. */
 class SharedBucketTest {
@@ -129,6 +130,27 @@ class SharedBucketTest {
         log.world.run(ofSeconds(10));
 
         assertThat(objects()).containsAll(listed);
+    }
+
+    /** A second run of one seed has the same memory. The original is paused, so the bucket is as the clone alone leaves it. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/bucket-device-clone-deletes-objects.md",
+            withExceptions = AssertionError.class)
+    void norDoesACloneWithTheirMemory() {
+        KeptLog original = new KeptLog(cluster);
+        KeptLog clone = new KeptLog(KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB"));
+        publishAndArchive(original, "plain", 100);
+        publishAndArchive(clone, "plain", 100);
+        Set<String> bucket = clone.world.objectStore().files().keySet();
+        if (!bucket.equals(objects())) {
+            throw new IllegalStateException("the two runs differ");
+        }
+
+        clone.trimAll();
+        clone.world.run(ofSeconds(10));
+
+        assertThat(bucket).containsAll(objects());
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cluster has, promises and survives while and after its f changes. */
 class ChangingFaultsTest {
@@ -76,6 +77,18 @@ class ChangingFaultsTest {
                 .forEach(filled.cluster::start);
         filled.cluster.awaitHealthy();
         filled.publish(20).readAll();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-lone-voter-starts-own-root.md", withExceptions = AssertionError.class)
+    void itDoesNotLeadEvenIfNoCallReachesIt() {
+        FilledCluster filled = raisedWithAnOldFirstDisk(3);
+        List<SimMachine> nodes = filled.cluster.machines();
+        filled.cluster.world().network().partition(nodes.subList(0, 1), nodes.subList(1, 3));
+        filled.cluster.start(1);
+        filled.run(5);
+
+        assertThat(filled.cluster.metric("weft.root.leader")).isEqualTo(1);
     }
 
     private static FilledCluster raisedWithAnOldFirstDisk(int count) {
