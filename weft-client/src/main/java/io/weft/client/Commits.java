@@ -1,4 +1,5 @@
 package io.weft.client;
+import io.weft.client.read.ReadLoop;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -7,7 +8,6 @@ import io.weft.client.context.Call;
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Membership;
-import io.weft.client.read.ReadLoop;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Done;
@@ -27,9 +27,13 @@ record Commits(
         AssignedSlots owned,
         AcceptedLosses accepted,
         Cursor cursor,
-        ReadLoop home,
+        QuietCalls calls,
         Membership membership,
         LongSupplier sought) {
+    Commits(AssignedSlots owned, AcceptedLosses accepted, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
+        this(owned, accepted, cursor, new QuietCalls(home.loop()), membership, sought);
+    }
+
     CompletableFuture<Void> all(boolean closing) {
         if (closing && owned.hasUnfinished(cursor.position())) {
             return refuse(
@@ -74,7 +78,7 @@ record Commits(
                 accepted.toCommit(progress),
                 cursor.position() <= sought.getAsLong(),
                 transaction);
-        return Weft.start(home.loop(), commit).thenAccept(done -> {});
+        return calls.start(commit);
     }
 
     private static CompletableFuture<Void> refuse(Failure.Code code, String why) {

@@ -339,6 +339,7 @@ public final class Weft implements AutoCloseable {
     <T> T await(CompletableFuture<T> future) {
         if (!future.isDone()) {
             checkMayBlock();
+            ownLoops.forEach(Loop::recall);
         }
         try {
             return future.get();

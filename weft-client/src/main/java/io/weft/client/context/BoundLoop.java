@@ -131,6 +131,11 @@ public final class BoundLoop implements Loop {
     }
 
     @Override
+    public boolean visit(Runnable task) {
+        return loop.visit(task);
+    }
+
+    @Override
     public boolean isLent() {
         return loop.isLent();
     }

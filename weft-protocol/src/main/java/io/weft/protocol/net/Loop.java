@@ -76,6 +76,14 @@ public interface Loop extends Executor {
         return false;
     }
 
+    /**
+     * Runs a task on the caller's thread, if the loop is on offer and nobody runs it, and sends what that wrote. The offer stands, so what
+     * comes back may lie unread for a tick. Returns false, and does nothing, if the loop is not to be had.
+     */
+    default boolean visit(Runnable task) {
+        return false;
+    }
+
     /** Whether it is on offer or borrowed. */
     default boolean isLent() {
         return false;

@@ -142,6 +142,39 @@ class PollingThreadTest {
         }
     }
 
+    @Test
+    void commitsThatNobodyWaitsForAreStoredWithOrWithoutAnotherPoll() throws InterruptedException {
+        commitQuietly();
+
+        reader.commitAsync();
+        while (reading.groups().describe(topic).position().orElse(-1) < reader.position()) {
+            Thread.sleep(10);
+        }
+        commitQuietly();
+        assertThat(reader.commitAsync()).succeedsWithin(SESSION);
+    }
+
+    @Test
+    void norDoesTheFirstCallbackAfterThose() {
+        commitQuietly();
+
+        noCallbackRunsInAPoll();
+    }
+
+    /** Until the answer to one was taken in within a poll, with the loop still lent. Only a commit that the poller has sent gets there. */
+    private void commitQuietly() {
+        do {
+            readUntilLent();
+            CompletableFuture<Void> commit = reader.commitAsync();
+            while (!commit.isDone()) {
+                take(reader.poll(Duration.ofMillis(5)));
+            }
+            assertThat(commit).isCompleted();
+            receiver = null;
+            readOne();
+        } while (receiver != Thread.currentThread());
+    }
+
     private void checkCallback(Supplier<CompletableFuture<?>> call) {
         Thread polling = Thread.currentThread();
         boolean[] inPoll = {false};

@@ -175,13 +175,31 @@ public final class NettyLoop implements Loop {
                 endTurn();
             }
         } finally {
-            onLent = hasNoWork() ? onLent : null;
-            baton.putDown();
-            if (!staysLent()) {
-                baton.recallIfIdle();
-            }
+            endStay();
         }
         return true;
+    }
+
+    @Override
+    public boolean visit(Runnable task) {
+        if (!staysLent() || !baton.take()) {
+            return false;
+        }
+        try {
+            guarded(task);
+            endTurn();
+        } finally {
+            endStay();
+        }
+        return true;
+    }
+
+    private void endStay() {
+        onLent = hasNoWork() ? onLent : null;
+        baton.putDown();
+        if (!staysLent()) {
+            baton.recallIfIdle();
+        }
     }
 
     @Override

@@ -77,6 +77,20 @@ class LentLoopTest {
     }
 
     @Test
+    void aVisitorRunsItsTaskOnlyOnALentLoop() {
+        CompletableFuture<Boolean> isCurrent = new CompletableFuture<>();
+        assertThat(loop.visit(() -> isCurrent.complete(false))).isFalse();
+
+        do {
+            loop.execute(() -> loop.lend(offer));
+            offers.acquireUninterruptibly();
+        } while (!loop.visit(() -> isCurrent.complete(loop.isCurrent())));
+
+        assertThat(isCurrent).isCompletedWithValue(true);
+        assertThat(loop.isCurrent()).isFalse();
+    }
+
+    @Test
     void anOfferHasOneTaker() {
         loop.execute(() -> loop.lend(offer));
         offers.acquireUninterruptibly();
