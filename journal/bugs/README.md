@@ -74,6 +74,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [node-client-changes-header-names](node-client-changes-header-names.md) | Node's client stored a header under another name |
 | [late-fetches-idle-a-reader](late-fetches-idle-a-reader.md) | A reader that was behind stood idle while a few brokers were late |
 | [heartbeats-to-busy-subscribers](heartbeats-to-busy-subscribers.md) | A busy subscriber got heartbeats that it did not need |
+| [stale-ping-holds-pushes](reading/stale-ping-holds-pushes.md) | After any slow moment, filtered readers got their messages some ms late for good |
 | [promised-answer-cuts-reader-off](promised-answer-cuts-reader-off.md) | A reader was cut off for an answer that the node had agreed to send |
 | [flipped-bit-in-hello-fails-connect](flipped-bit-in-hello-fails-connect.md) | One flipped bit in a greeting failed a connect, with no retry |
 | [high-peak-never-forgotten](high-peak-never-forgotten.md) | After a noisy spell, late readers could delay publishers for as long as they ran |

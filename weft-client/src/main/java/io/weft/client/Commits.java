@@ -1,5 +1,4 @@
 package io.weft.client;
-import io.weft.client.read.ReadLoop;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -8,6 +7,7 @@ import io.weft.client.context.Call;
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Membership;
+import io.weft.client.read.ReadLoop;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Done;
@@ -30,7 +30,13 @@ record Commits(
         QuietCalls calls,
         Membership membership,
         LongSupplier sought) {
-    Commits(AssignedSlots owned, AcceptedLosses accepted, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
+    Commits(
+            AssignedSlots owned,
+            AcceptedLosses accepted,
+            Cursor cursor,
+            ReadLoop home,
+            Membership membership,
+            LongSupplier sought) {
         this(owned, accepted, cursor, new QuietCalls(home.loop()), membership, sought);
     }
 

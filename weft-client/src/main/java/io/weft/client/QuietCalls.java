@@ -1,10 +1,10 @@
 package io.weft.client;
-import io.weft.protocol.wire.Failure;
-import io.weft.client.context.Call;
-import java.util.concurrent.Executor;
 
 import io.weft.client.context.BoundLoop;
+import io.weft.client.context.Call;
+import io.weft.protocol.wire.Failure;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**

@@ -331,7 +331,7 @@ public final class Reader implements AutoCloseable {
         weft.await(commitAsync());
     }
 
-    /** Commits take effect in the order in which they were asked for. */
+    /** Commits take effect in the order in which they were asked for. If none has been waited for yet, one may be answered 0.1 s late. */
     public CompletableFuture<Void> commitAsync() {
         return commits().all(closing);
     }

@@ -96,10 +96,10 @@ final class BrokerLane {
             }
 
             @Override
-            public void onSent(long segment, int offset, ByteBuf records) {
+            public void onSent(long segment, int offset, ByteBuf records, long storeNs) {
                 ByteBuf sent = records.retainedSlice();
                 loop.afterFrames(() -> {
-                    pusher.push(segment, offset, sent, writer.unqueuedNs());
+                    pusher.push(segment, offset, sent, storeNs);
                     sent.release();
                 });
             }

@@ -100,8 +100,8 @@ public final class SegmentWriter {
         /** The offset and the length take in the record's header. */
         void onStored(long token, long segment, int offset, int length);
 
-        /** Borrows records that are on their way to the replicas, and may never be reported at this place. */
-        default void onSent(long segment, int offset, ByteBuf records) {}
+        /** Borrows records that are on their way to the replicas, and may never be reported at this place. Storing takes that long at least. */
+        default void onSent(long segment, int offset, ByteBuf records, long storeNs) {}
 
         /** Whether records of a finished segment still wait to be ordered. If so, it stays open for some seconds more. */
         default boolean awaitsOrder(long segment) {
@@ -298,7 +298,7 @@ public final class SegmentWriter {
 
     private void send(AppendChunk chunk, OpenSegment segment, long nowNs) {
         segment.append(chunk, nowNs);
-        listener.onSent(segment.id(), chunk.offset, chunk.bytes);
+        listener.onSent(segment.id(), chunk.offset, chunk.bytes, syncLatency.leastNs());
     }
 
     /** Writes all that late replicas hold up to other segments as well. Part of it would not help, as reports keep order. */

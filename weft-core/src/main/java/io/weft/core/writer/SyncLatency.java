@@ -88,6 +88,11 @@ final class SyncLatency {
         return quickestNs * 3 / 2 + (saturated || spreading ? Math.min(calmPingNs, pingNs) : pingNs);
     }
 
+    /** The same, but no ping makes it longer than appends really take. Pings are sent only while syncs are late, and the last may be old. */
+    long leastNs() {
+        return Math.min(unqueuedNs(), Math.max(quickestNs * 3 / 2, patience.usualNs()));
+    }
+
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
         long tookNs = nowNs - segment.timedSinceNs();
         int copies = segment.peers.length;

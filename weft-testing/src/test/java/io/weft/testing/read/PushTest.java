@@ -102,6 +102,37 @@ class PushTest {
         assertThat(frames.getOrDefault(FrameType.BYTES, 0)).isLessThan(frames.get(FrameType.APPEND) / 10);
     }
 
+    /** Writers ping only while a sync is late, so the last pings that they know of are slow ones. */
+    @Test
+    void aSlowMomentDoesNotHoldLaterPushesBack() {
+        scene.valueBytes(16).batchMessages(64).start();
+        List<App> apps = IntStream.range(0, 32)
+                .mapToObj(i -> scene.app("app-" + i, reader -> reader.keyShare(i, 32)))
+                .toList();
+        scene.startLoad(Duration.ofMillis(2));
+        scene.run(1_000);
+        long usualNs = meanDeliveryNs(apps.get(0));
+
+        scene.cluster.machines().forEach(node -> scene.cluster.world().network().slow(node, Duration.ofMillis(8)));
+        scene.run(300);
+        scene.cluster.world().network().heal();
+        scene.run(700);
+
+        assertThat(meanDeliveryNs(apps.get(0))).isLessThan(usualNs + 500_000);
+    }
+
+    private long meanDeliveryNs(App app) {
+        int first = app.messages.size();
+        scene.run(300);
+        int end = app.messages.size();
+        scene.run(50);
+        return (long) IntStream.range(first, end)
+                .mapToLong(i -> app.timesNs.get(i)
+                        - scene.log.get(app.messages.get(i).position()).sentNs())
+                .average()
+                .orElseThrow();
+    }
+
     @Test
     void aPushThatIsDamagedOnTheWayIsNeverDelivered() {
         App app = scene.start().app("app", reader -> reader);
