@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>When leaders follow each other and none has been punctual for long, replacing them is not helping: it is the work of leading that makes a voter
  * late, and each change adds to that work. So from the third on, each doubles that time. This ends when a leader has been punctual for long.
  * While the leader stays but is late, one doubling is taken back now and then, since another voter may do better by now.
- * A leader that was never late until it fell silent has failed, and replacing it has helped.
+ * A leader that was never late until it fell silent has failed, and replacing it has helped, unless that was as it began its work.
  */
 final class ElectionTimeout {
     private static final int LEAST_TICKS = TIMEOUT_TICKS / 2;
@@ -23,6 +23,7 @@ final class ElectionTimeout {
     private static final int LASTING_TICKS = 20 * TIMEOUT_TICKS;
     private static final int SETTLING_TICKS = 3 * LASTING_TICKS;
     private static final int RETRY_TICKS = 8 * SETTLING_TICKS;
+    private static final int BEGINNING_TICKS = 2 * TIMEOUT_TICKS;
     private static final int MOST_DOUBLINGS = 4;
 
     private final PauseDetector pauses;
@@ -34,6 +35,7 @@ final class ElectionTimeout {
     private long electedAtTick;
     private @Nullable Identity elected;
     private boolean wasLate;
+    private boolean hasBegun;
     private int quickLeaders;
     private long punctualSinceTick;
     private long retryAtTick;
@@ -87,6 +89,7 @@ final class ElectionTimeout {
 
     private void onLeadersGap(long gapTicks) {
         wasLate |= 2 * gapTicks > LEAST_TICKS;
+        hasBegun |= ticks - gapTicks - electedAtTick >= BEGINNING_TICKS;
         if (gapTicks >= LEAST_TICKS) {
             punctualSinceTick = ticks;
         }
@@ -108,11 +111,13 @@ final class ElectionTimeout {
     /** A leader that is elected again was not late while it did not lead. */
     void onElected(Identity leader) {
         if (!hasLasted() && elected != null && !elected.equals(leader)) {
-            quickLeaders = wasLate ? Math.min(quickLeaders, MOST_DOUBLINGS) + 1 : Math.max(0, quickLeaders - 1);
+            quickLeaders =
+                    wasLate || !hasBegun ? Math.min(quickLeaders, MOST_DOUBLINGS) + 1 : Math.max(0, quickLeaders - 1);
         }
         elected = leader;
         electedAtTick = ticks;
         wasLate = false;
+        hasBegun = false;
         punctualSinceTick = ticks;
         retryAtTick = ticks + RETRY_TICKS;
         if (leader.equals(present.leader)) {

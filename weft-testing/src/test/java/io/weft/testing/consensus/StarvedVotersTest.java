@@ -123,6 +123,30 @@ class StarvedVotersTest {
         assertThat(next.get()).contains(second);
     }
 
+    /** Each is punctual until it has its first work to do, which takes it longer than the timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1_200, 2_500})
+    void theLeadSettlesWhenEveryNewLeaderStallsOnce(int stallMs) {
+        SimCluster cluster = new SimCluster(stallMs, 2).start();
+        cluster.world().run(ofSeconds(20));
+        stallNewLeaders(cluster, ofMillis(stallMs), new HashSet<>());
+        cluster.world().run(ofSeconds(8));
+        assertThat(newLeadersInAMinute(cluster)).isZero();
+    }
+
+    private static void stallNewLeaders(SimCluster cluster, Duration stall, Set<Integer> leading) {
+        SimWorld world = cluster.world();
+        for (int id : voters(cluster)) {
+            if (!leads(cluster, id)) {
+                leading.remove(id);
+            } else if (leading.add(id)) {
+                world.after(ofMillis(200), cluster.machine(id)::pause);
+                world.after(stall.plusMillis(200), cluster.machine(id)::resume);
+            }
+        }
+        world.after(ofMillis(5), () -> stallNewLeaders(cluster, stall, leading));
+    }
+
     @Test
     void leadersThatWerePunctualUntilTheyFrozeAreEachReplacedAtOnce() {
         SimCluster cluster = new SimCluster(1, 2).start();
