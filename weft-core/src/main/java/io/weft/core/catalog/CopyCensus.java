@@ -58,14 +58,17 @@ final class CopyCensus {
     }
 
     private long count(Predicate<Listing> fallsShort) {
+        SoundHolders sound = new SoundHolders(
+                root.view().members().values(), copies::counts, Math.max(root.faults(), root.promisedFaults()) + 1);
         long open = root.view().unclosedSegments().values().stream()
+                .filter(segment -> !sound.includeReplicas(segment.replicas()))
                 .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
                 .map(this::listing)
                 .filter(fallsShort)
                 .count();
         return open
-                + copies.segmentsWhere(
-                        nodes -> fallsShort.test(new Listing(copies.membersOf(nodes), copies.counting(nodes))));
+                + copies.segmentsWhere(nodes -> !sound.include(nodes)
+                        && fallsShort.test(new Listing(copies.membersOf(nodes), copies.counting(nodes))));
     }
 
     private Listing listing(SegmentInfo segment) {

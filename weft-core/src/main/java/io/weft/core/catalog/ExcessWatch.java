@@ -8,6 +8,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,7 +125,9 @@ public final class ExcessWatch {
         limits.keySet().retainAll(root.view().members().keySet());
         foundOpen.keySet().retainAll(root.view().members().keySet());
         excesses.keySet().retainAll(root.view().members().keySet());
-        root.view().members().keySet().forEach(this::note);
+        // A new leader asks for every broker's, and a large cluster has thousands, so they are gone through only once.
+        Map<Integer, List<Long>> open = limitsAreKnown() ? Map.of() : openByNode();
+        root.view().members().keySet().forEach(node -> note(node, open.getOrDefault(node, List.of())));
         if (excesses.isEmpty()) {
             return Map.of();
         }
@@ -154,13 +157,18 @@ public final class ExcessWatch {
         }
     }
 
-    private void note(int node) {
+    private boolean limitsAreKnown() {
+        return root.view().members().keySet().stream()
+                .allMatch(node -> Objects.equals(limits.get(node), retention.limitOf(node)));
+    }
+
+    private void note(int node, List<Long> open) {
         long limit = retention.limitOf(node);
         long bytes = closed.batchBytesOn(node) - limit;
         boolean isNew = !Objects.equals(limits.put(node, limit), limit);
         long lateBytes = takeClosedBytes(node);
         if (isNew) {
-            foundOpen.put(node, limit == Long.MAX_VALUE ? List.of() : openOn(node));
+            foundOpen.put(node, limit == Long.MAX_VALUE ? List.of() : open);
         }
         Excess known = excesses.get(node);
         if (bytes <= 0) {
@@ -173,12 +181,16 @@ public final class ExcessWatch {
         }
     }
 
-    private List<Long> openOn(int node) {
-        return root.view().unclosedSegments().values().stream()
-                .filter(open -> open.kind() == Kind.BATCHES
-                        && open.replicas().stream().anyMatch(replica -> replica.node() == node))
-                .map(SegmentInfo::id)
-                .toList();
+    private Map<Integer, List<Long>> openByNode() {
+        Map<Integer, List<Long>> byNode = new HashMap<>();
+        for (SegmentInfo open : root.view().unclosedSegments().values()) {
+            if (open.kind() == Kind.BATCHES) {
+                open.replicas()
+                        .forEach(replica -> byNode.computeIfAbsent(replica.node(), node -> new ArrayList<>())
+                                .add(open.id()));
+            }
+        }
+        return byNode;
     }
 
     /** The bytes of a broker's segments that were found open, and have closed since the last call. */

@@ -20,8 +20,10 @@ import io.weft.protocol.wire.Tag;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -53,7 +55,14 @@ public final class Retention {
 
     private final ArrayDeque<TimeMark> marks = new ArrayDeque<>();
     private Settings inForce = new Settings(Map.of());
-    private final SettingsInForce.Follower settings = new SettingsInForce.Follower(inForce, now -> inForce = now);
+
+    /** By broker: its limit under the settings in force, if they give one. Parsing is too slow to be done for each copy. */
+    private final Map<Integer, OptionalLong> limitsInForce = new HashMap<>();
+
+    private final SettingsInForce.Follower settings = new SettingsInForce.Follower(inForce, now -> {
+        inForce = now;
+        limitsInForce.clear();
+    });
     private final LegacyRetention legacy;
     private long clockMs;
 
@@ -242,9 +251,14 @@ public final class Retention {
 
     long limitOf(int node) {
         Settings now = inForce();
+        OptionalLong set = limitsInForce.computeIfAbsent(node, unused -> limitIn(now, node));
+        return set.isPresent() ? set.getAsLong() : limitBytes.getOrDefault(node, Setting.UNLIMITED);
+    }
+
+    private static OptionalLong limitIn(Settings now, int node) {
         return now.has(StoreSettings.RETENTION_BYTES) || now.values().containsKey(StoreSettings.retentionBytesKey(node))
-                ? StoreSettings.retentionBytes(now, node)
-                : limitBytes.getOrDefault(node, Setting.UNLIMITED);
+                ? OptionalLong.of(StoreSettings.retentionBytes(now, node))
+                : OptionalLong.empty();
     }
 
     private Settings inForce() {
