@@ -20,6 +20,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +43,8 @@ import org.slf4j.LoggerFactory;
  * <p>It only gives orders: the broker that makes a copy reports it to the catalog itself. A broker has one order at a
  * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Once repair has
  * gone on for a while, each may have as many as a {@link RepairLoad} takes. Segments with the fewest copies go first. Planning looks at groups, never at segments.
+ *
+ * <p>Epochs and beats wait while it plans, so it does only so much in a tick. A round through the groups in need may take several.
  */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
@@ -51,6 +54,9 @@ final class Repairs {
 
     /** A short repair disturbs publishers least with one order at a time. A long one must end. */
     private static final long PATIENCE_NS = 10_000_000_000L;
+
+    /** How often a tick may look at a broker or a group. The search for one copy's target looks at every broker. */
+    private static final int LOOKS_IN_A_TICK = 1 << 15;
 
     private final Leadership leadership;
     private final RootState root;
@@ -64,6 +70,10 @@ final class Repairs {
 
     private final CopyOrders orders;
 
+    /** Those that have not had their turn in this round. */
+    private final ArrayDeque<Need> round = new ArrayDeque<>();
+
+    private long looksLeft;
     private Object standing = new Object();
     private Map<Integer, Member> members = Map.of();
     private long delayNs;
@@ -110,6 +120,7 @@ final class Repairs {
                 LOG.error("Data is missing: {}", lossMessage.get());
             }
             lossReported = closed.orphans() > 0;
+            looksLeft = LOOKS_IN_A_TICK;
             plan();
             askUncounted();
             afterPlan.run();
@@ -141,8 +152,11 @@ final class Repairs {
     /** Only closed segments are repaired. */
     private void closeMisplaced() {
         if (copies.placement().needsTwoRacks() || members.values().stream().anyMatch(Member::draining)) {
+            SoundHolders sound =
+                    new SoundHolders(members.values(), idsWhere(member -> !member.draining())::contains, 0);
             long[] segments = root.view().unclosedSegments().values().stream()
-                    .filter(segment -> !segment.closing() && isMisplaced(segment))
+                    .filter(segment ->
+                            !segment.closing() && !sound.includeReplicas(segment.replicas()) && isMisplaced(segment))
                     .mapToLong(SegmentInfo::id)
                     .toArray();
             if (segments.length > 0) {
@@ -176,17 +190,35 @@ final class Repairs {
                 copies.placement().needsTwoRacks(),
                 root.faults());
         if (!now.equals(standing) || takenBack != copies.takenBack()) {
-            standing = now.equals(standing) ? standing : now;
+            if (!now.equals(standing)) {
+                standing = now;
+                round.clear();
+            }
             takenBack = copies.takenBack();
             settledNs = leadership.loop().nowNs() + PATIENCE_NS / 2;
         }
     }
 
     private void plan() {
-        if (!leadership.isActive()) {
+        if (!leadership.isActive() || looksLeft <= 0) {
             return;
         }
         followStanding();
+        boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
+        if (round.isEmpty()) {
+            round.addAll(needs());
+        }
+        int turns = round.size();
+        give(several);
+        looksLeft -= members.size() + turns;
+        idleNs = isIdle() ? leadership.loop().nowNs() : idleNs;
+    }
+
+    private boolean isIdle() {
+        return orders.underWay.isEmpty() && round.isEmpty();
+    }
+
+    private List<Need> needs() {
         List<Need> needs = new ArrayList<>();
         for (Holders group : closed.groups()) {
             if (group.wholeUnder == standing) {
@@ -205,13 +237,11 @@ final class Repairs {
         }
         needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
                 .thenComparingLong(need -> copies.placement().spread(need.staying)));
-        boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
-        give(needs, several);
-        idleNs = orders.underWay.isEmpty() ? leadership.loop().nowNs() : idleNs;
+        return needs;
     }
 
     /** Gives each group one more order, where it and a broker have room. */
-    private void give(List<Need> needs, boolean several) {
+    private void give(boolean several) {
         Map<Member, RepairLoad> ofTargets = new HashMap<>();
         Map<Holders, RepairLoad> ofGroups = new HashMap<>();
         Set<Long> segments = new HashSet<>();
@@ -226,8 +256,9 @@ final class Repairs {
             }
         };
         orders.underWay.forEach(count);
-        for (Need need : needs) {
-            if (!several && ofGroups.containsKey(need.group)) {
+        while (looksLeft > 0 && !round.isEmpty()) {
+            Need need = round.remove();
+            if (need.group.size() == 0 || (!several && ofGroups.containsKey(need.group))) {
                 continue;
             }
             // At random, so that a segment that cannot be copied now does not hold up the others.
@@ -238,6 +269,7 @@ final class Repairs {
             if (segments.contains(segment.id()) || !hasRoom.test(ofGroups.get(need.group))) {
                 continue;
             }
+            looksLeft -= members.size();
             Member target = target(need, segment);
             if (target != null && hasRoom.test(ofTargets.get(target))) {
                 Order order = new Order(target, need.group, segment, 0);
@@ -294,7 +326,7 @@ final class Repairs {
     /** Whether no repair runs, and no broker that has returned may still be taking its copies back. */
     boolean isSettled() {
         followStanding();
-        return orders.underWay.isEmpty() && leadership.loop().nowNs() - settledNs >= 0;
+        return isIdle() && leadership.loop().nowNs() - settledNs >= 0;
     }
 
     Session storeOf(Member broker) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A quick test for holders that no rule of {@link ReplicaPlacement} can fault. Nearly all pass it, and a large cluster has tens of
- * thousands, which the leader goes through for every status while epochs wait. Holders that fail it may still be enough.
+ * thousands, which the leader goes through several times a second while epochs wait. Holders that fail it may still be enough.
  */
 final class SoundHolders {
     private final Int2ObjectMap<Member> counting = new Int2ObjectOpenHashMap<>();

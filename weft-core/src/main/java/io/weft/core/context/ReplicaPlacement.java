@@ -3,13 +3,16 @@ package io.weft.core.context;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaPlacement {
     /** A writer looks for other racks among this many brokers for each copy. */
     private static final int NEAR = 2;
+
+    /** A search counts the places of so few for every broker, where hashing would take most of its time. */
+    private static final int FEW = 8;
 
     private final List<Member> ring;
     private final int copies;
@@ -234,15 +240,29 @@ public final class ReplicaPlacement {
     }
 
     private static boolean isNew(List<Member> chosen, Member next, Function<Member, Object> key) {
-        return chosen.stream().noneMatch(member -> key.apply(member).equals(key.apply(next)));
+        Object wanted = key.apply(next);
+        for (Member member : chosen) {
+            if (key.apply(member).equals(wanted)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static long racks(List<Member> members) {
-        return members.stream().map(Member::rack).distinct().count();
+        return places(members, Member::rack);
     }
 
     private static long machines(List<Member> members) {
-        return members.stream().map(Member::machine).distinct().count();
+        return places(members, Member::machine);
+    }
+
+    private static int places(List<Member> members, Function<Member, String> place) {
+        Set<String> places = members.size() <= FEW ? new ObjectArraySet<>(members.size()) : new HashSet<>();
+        for (Member member : members) {
+            places.add(place.apply(member));
+        }
+        return places.size();
     }
 
     /** Takes one member of each group in turn. */
