@@ -1,9 +1,9 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Weft;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
 import java.util.concurrent.Callable;

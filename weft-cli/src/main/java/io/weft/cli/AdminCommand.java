@@ -1,11 +1,11 @@
 package io.weft.cli;
 
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;

@@ -3,11 +3,11 @@ package io.weft.cli;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.Weft;
 import io.weft.core.host.Steps;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
-import io.weft.local.command.ServerOptions;
 import io.weft.node.FileDisk;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;

@@ -1,6 +1,6 @@
 package io.weft.cli;
 
-import io.weft.local.command.NodeCaller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import java.io.IOException;

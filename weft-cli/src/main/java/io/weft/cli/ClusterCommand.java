@@ -1,15 +1,15 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
+import io.weft.cli.local.LocalStandby;
 import io.weft.client.Weft;
 import io.weft.core.context.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
-import io.weft.local.cluster.LocalStandby;
-import io.weft.local.command.Output;
-import io.weft.local.command.UsageException;
 import io.weft.node.Configuration;
 import io.weft.node.ProcessSettings;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;

@@ -1,12 +1,12 @@
 package io.weft.cli;
 
-import io.weft.bench.Bench;
-import io.weft.bench.Result;
-import io.weft.bench.Workload;
+import io.weft.cli.bench.Bench;
+import io.weft.cli.bench.Result;
+import io.weft.cli.bench.Workload;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.command.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
 import io.weft.client.Behind;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupLag;
@@ -7,7 +8,6 @@ import io.weft.client.Lag;
 import io.weft.client.Trouble;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.command.Output;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

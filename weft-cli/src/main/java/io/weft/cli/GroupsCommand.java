@@ -1,11 +1,11 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.LogPlace;
 import io.weft.client.GroupInfo;
 import io.weft.client.Weft;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.group.GroupMessages;
 import java.io.IOException;
 import java.util.List;

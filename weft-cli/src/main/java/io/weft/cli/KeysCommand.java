@@ -1,9 +1,9 @@
 package io.weft.cli;
 
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Weft;
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.LeftKeys;
 import io.weft.protocol.admin.AccessMessages.ListLeftKeys;

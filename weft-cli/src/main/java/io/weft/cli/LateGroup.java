@@ -1,9 +1,9 @@
 package io.weft.cli;
 
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.GroupLag;
 import io.weft.client.Trouble;
 import io.weft.client.Weft;
-import io.weft.local.command.ServerOptions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

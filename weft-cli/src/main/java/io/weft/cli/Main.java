@@ -1,16 +1,16 @@
 package io.weft.cli;
 
-import io.weft.bench.BenchCommand;
-import io.weft.check.CheckCommand;
+import io.weft.cli.bench.BenchCommand;
+import io.weft.cli.check.CheckCommand;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.StandardOutput;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.PublishCommand;
 import io.weft.cli.pipe.ReadCommand;
 import io.weft.cli.setup.CertificateCommand;
 import io.weft.cli.setup.InitCommand;
 import io.weft.cli.setup.RestoreCommand;
 import io.weft.cli.setup.TokensCommand;
-import io.weft.local.command.Output;
-import io.weft.local.command.StandardOutput;
-import io.weft.local.command.UsageException;
 import java.io.IOException;
 import java.security.Security;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Weft;
 import io.weft.core.host.Setting;
 import io.weft.core.quota.QuotaKeys;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.admin.QuotaMessages.QuotaLimit;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import java.io.IOException;

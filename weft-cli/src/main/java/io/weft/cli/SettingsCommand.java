@@ -1,6 +1,6 @@
 package io.weft.cli;
 
-import io.weft.local.command.Output;
+import io.weft.cli.common.Output;
 import io.weft.node.SettingsTable;
 import java.util.List;
 import picocli.CommandLine.Command;

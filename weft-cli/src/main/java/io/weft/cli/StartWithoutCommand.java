@@ -1,9 +1,9 @@
 package io.weft.cli;
 
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.ServerOptions;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.weft.cli;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
 import io.weft.core.settings.SharedSetting;
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.front.AskRetention;

@@ -1,12 +1,12 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.TopicAdmin;
 import io.weft.client.TopicInfo;
 import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;

@@ -1,8 +1,8 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.Weft;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
 import java.io.IOException;
 import java.util.List;

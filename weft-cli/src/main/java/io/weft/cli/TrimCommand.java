@@ -1,13 +1,13 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.front.Status;

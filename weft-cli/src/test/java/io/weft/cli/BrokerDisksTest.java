@@ -2,8 +2,8 @@ package io.weft.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.ServerOptions;
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.ServerOptions;
 import org.junit.jupiter.api.Test;
 
 class BrokerDisksTest {

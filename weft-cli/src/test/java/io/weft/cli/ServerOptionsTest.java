@@ -2,7 +2,7 @@ package io.weft.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.command.ServerOptions;
+import io.weft.cli.common.ServerOptions;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 

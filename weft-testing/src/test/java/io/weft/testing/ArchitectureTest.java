@@ -58,7 +58,7 @@ class ArchitectureTest {
                 .layer("node")
                 .definedBy("io.weft.node..")
                 .layer("cli")
-                .definedBy("io.weft.cli..", "io.weft.local..", "io.weft.bench..", "io.weft.check..")
+                .definedBy("io.weft.cli..")
                 .whereLayer("protocol")
                 .mayNotAccessAnyLayer()
                 .whereLayer("client")

@@ -1,6 +1,6 @@
 package io.weft.peers;
 
-import io.weft.bench.Driver;
+import io.weft.cli.bench.Driver;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.weft.peers;
 
-import io.weft.bench.Driver;
-import io.weft.check.History;
-import io.weft.check.Outcome;
-import io.weft.check.Promise;
+import io.weft.cli.bench.Driver;
+import io.weft.cli.check.History;
+import io.weft.cli.check.Outcome;
+import io.weft.cli.check.Promise;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -3,12 +3,12 @@ package io.weft.examples.recipes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.junit.WeftCluster;
-import io.weft.local.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

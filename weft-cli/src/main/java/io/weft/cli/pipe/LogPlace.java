@@ -1,10 +1,10 @@
 package io.weft.cli.pipe;
 
+import io.weft.cli.common.UsageException;
 import io.weft.client.Groups;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
-import io.weft.local.command.UsageException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.function.ToLongBiFunction;

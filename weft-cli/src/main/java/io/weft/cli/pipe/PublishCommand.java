@@ -2,13 +2,13 @@ package io.weft.cli.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.StandardOutput;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Internals;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.StandardOutput;
-import io.weft.local.command.UsageException;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;

@@ -2,15 +2,15 @@ package io.weft.cli.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.StandardOutput;
+import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.StandardOutput;
-import io.weft.local.command.UsageException;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

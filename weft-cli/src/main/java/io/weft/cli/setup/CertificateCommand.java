@@ -1,8 +1,8 @@
 package io.weft.cli.setup;
 
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Authority;
 import io.weft.core.access.UserTable;
-import io.weft.local.command.UsageException;
-import io.weft.local.keys.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.weft.cli.setup;
 
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Secrets;
 import io.weft.core.consensus.NewLog;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
-import io.weft.local.command.UsageException;
-import io.weft.local.keys.Secrets;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;
 import io.weft.node.ProcessSettings;

@@ -1,7 +1,7 @@
 package io.weft.cli.setup;
 
+import io.weft.cli.common.UsageException;
 import io.weft.core.recovery.Restore;
-import io.weft.local.command.UsageException;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;
 import java.io.IOException;

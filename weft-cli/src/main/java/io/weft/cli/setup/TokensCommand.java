@@ -1,11 +1,11 @@
 package io.weft.cli.setup;
 
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Secrets;
 import io.weft.client.Weft;
-import io.weft.local.command.NodeCaller;
-import io.weft.local.command.Output;
-import io.weft.local.command.ServerOptions;
-import io.weft.local.command.UsageException;
-import io.weft.local.keys.Secrets;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;

@@ -1,7 +1,7 @@
 package io.weft.testing.cluster;
 
-import io.weft.check.Checker;
-import io.weft.check.Verdict;
+import io.weft.cli.check.Checker;
+import io.weft.cli.check.Verdict;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Message;

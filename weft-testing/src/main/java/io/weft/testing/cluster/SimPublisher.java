@@ -1,7 +1,7 @@
 package io.weft.testing.cluster;
 
-import io.weft.check.History;
-import io.weft.check.Outcome;
+import io.weft.cli.check.History;
+import io.weft.cli.check.Outcome;
 import io.weft.client.BatchCallback;
 import io.weft.client.LostException;
 import io.weft.client.MessageBatch;

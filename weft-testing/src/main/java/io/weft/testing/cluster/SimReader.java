@@ -1,6 +1,6 @@
 package io.weft.testing.cluster;
 
-import io.weft.check.History;
+import io.weft.cli.check.History;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;

@@ -1,7 +1,7 @@
 package io.weft.testing.cluster;
 
 import io.netty.util.ResourceLeakDetector;
-import io.weft.check.Verdict;
+import io.weft.cli.check.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

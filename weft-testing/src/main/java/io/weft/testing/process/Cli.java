@@ -2,7 +2,7 @@ package io.weft.testing.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.weft.local.cluster.Jvm;
+import io.weft.cli.local.Jvm;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

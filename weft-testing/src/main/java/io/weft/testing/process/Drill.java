@@ -1,13 +1,13 @@
 package io.weft.testing.process;
 
-import io.weft.bench.Bench;
-import io.weft.bench.Result;
-import io.weft.bench.Workload;
+import io.weft.cli.bench.Bench;
+import io.weft.cli.bench.Result;
+import io.weft.cli.bench.Workload;
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
-import io.weft.local.command.NodeCaller;
 import io.weft.protocol.front.Status;
 import java.io.IOException;
 import java.nio.file.Files;

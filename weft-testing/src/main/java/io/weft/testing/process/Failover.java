@@ -1,10 +1,10 @@
 package io.weft.testing.process;
 
-import io.weft.bench.Result;
-import io.weft.bench.Workload;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalNode;
-import io.weft.local.command.Output;
+import io.weft.cli.bench.Result;
+import io.weft.cli.bench.Workload;
+import io.weft.cli.common.Output;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalNode;
 import io.weft.protocol.front.Status;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.weft.testing.process;
 
 import static java.time.Duration.ofSeconds;
 
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.protocol.batch.Batches;
 import java.io.IOException;
 import java.net.Socket;

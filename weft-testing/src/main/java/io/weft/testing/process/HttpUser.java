@@ -3,7 +3,7 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.weft.local.cluster.LocalNode;
+import io.weft.cli.local.LocalNode;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;

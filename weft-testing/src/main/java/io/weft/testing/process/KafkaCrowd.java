@@ -2,8 +2,8 @@ package io.weft.testing.process;
 
 import static java.time.Duration.ofSeconds;
 
+import io.weft.cli.local.LocalCluster;
 import io.weft.core.context.ClusterSettings;
-import io.weft.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collections;

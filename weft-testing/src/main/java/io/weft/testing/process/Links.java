@@ -1,6 +1,6 @@
 package io.weft.testing.process;
 
-import io.weft.local.cluster.Layout;
+import io.weft.cli.local.Layout;
 import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.net.InetAddress;

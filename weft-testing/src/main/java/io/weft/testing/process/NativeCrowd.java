@@ -3,6 +3,8 @@ package io.weft.testing.process;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofSeconds;
 
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.BatchCallback;
 import io.weft.client.Bounds;
 import io.weft.client.GroupInfo;
@@ -12,8 +14,6 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.Rights;

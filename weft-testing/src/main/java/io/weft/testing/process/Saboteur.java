@@ -1,7 +1,7 @@
 package io.weft.testing.process;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalNode;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.weft.testing.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,12 +2,12 @@ package io.weft.testing.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -3,8 +3,8 @@ package io.weft.testing.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalNode;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalNode;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.nio.file.Path;

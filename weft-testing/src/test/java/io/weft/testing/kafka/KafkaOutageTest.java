@@ -3,8 +3,8 @@ package io.weft.testing.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.cli.local.Layout;
 import io.weft.client.GroupInfo.Offset;
-import io.weft.local.cluster.Layout;
 import io.weft.protocol.front.Buckets;
 import java.net.ConnectException;
 import java.nio.file.Files;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
-import io.weft.local.cluster.Layout;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.nio.file.Path;

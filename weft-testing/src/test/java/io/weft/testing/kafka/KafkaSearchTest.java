@@ -2,8 +2,8 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
 import io.weft.client.Publisher;
-import io.weft.local.cluster.Layout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.cluster.Layout;
+import io.weft.cli.local.Layout;
 import io.weft.protocol.batch.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;

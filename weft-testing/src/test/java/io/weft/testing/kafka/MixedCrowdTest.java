@@ -5,11 +5,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
 import io.weft.testing.process.Cli;
 import io.weft.testing.process.Crowd;
 import io.weft.testing.process.HttpUser;

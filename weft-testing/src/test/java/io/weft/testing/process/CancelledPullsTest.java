@@ -3,11 +3,11 @@ package io.weft.testing.process;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.OpenPull;

@@ -2,13 +2,13 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Admin;
 import io.weft.client.Groups;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

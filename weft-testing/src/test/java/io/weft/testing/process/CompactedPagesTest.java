@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

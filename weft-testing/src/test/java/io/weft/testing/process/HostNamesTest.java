@@ -3,8 +3,8 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;

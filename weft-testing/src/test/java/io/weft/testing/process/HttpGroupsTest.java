@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;

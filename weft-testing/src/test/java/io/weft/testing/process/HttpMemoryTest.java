@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.BatchCallback;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import io.weft.protocol.batch.Compression;
 import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandlers;

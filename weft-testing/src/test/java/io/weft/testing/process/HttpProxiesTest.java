@@ -3,7 +3,7 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.cluster.LocalCluster;
+import io.weft.cli.local.LocalCluster;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;

@@ -3,13 +3,13 @@ package io.weft.testing.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import io.weft.protocol.batch.Compression;
 import java.io.IOException;
 import java.net.http.HttpResponse;

@@ -3,14 +3,14 @@ package io.weft.testing.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.cli.keys.Authority;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.core.host.NodeSettings;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
-import io.weft.local.keys.Authority;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;

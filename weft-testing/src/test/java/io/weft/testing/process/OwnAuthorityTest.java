@@ -2,7 +2,7 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.weft.local.keys.Authority;
+import io.weft.cli.keys.Authority;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -2,13 +2,13 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.bench.Result;
-import io.weft.bench.Workload;
+import io.weft.cli.bench.Result;
+import io.weft.cli.bench.Workload;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalNode;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.ConditionHistory;

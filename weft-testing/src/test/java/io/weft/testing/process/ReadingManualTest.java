@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
@@ -12,8 +14,6 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.Receipt;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;

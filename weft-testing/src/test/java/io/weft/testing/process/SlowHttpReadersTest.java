@@ -2,9 +2,9 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.local.cluster.LocalCluster;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,11 +2,11 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.bench.Result;
-import io.weft.bench.Workload;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
+import io.weft.cli.bench.Result;
+import io.weft.cli.bench.Workload;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.testing.process.Saboteur.Fault;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.command.NodeCaller;
+import io.weft.cli.common.NodeCaller;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Credentials;
 import java.io.IOException;

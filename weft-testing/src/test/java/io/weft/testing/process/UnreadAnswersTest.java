@@ -3,12 +3,12 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.GroupInfo;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
-import io.weft.local.cluster.LocalNode;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;

@@ -2,8 +2,8 @@ package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

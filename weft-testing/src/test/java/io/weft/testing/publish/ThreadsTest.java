@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.local.cluster.Layout;
-import io.weft.local.cluster.LocalCluster;
 import io.weft.protocol.batch.Compression;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.weft.testing.root;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.check.Verdict;
+import io.weft.cli.check.Verdict;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;

@@ -1,2 +1,0 @@
-/** The benchmark of the ordering layer alone. */
-package io.weft.bench.ordering;

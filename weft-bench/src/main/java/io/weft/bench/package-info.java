@@ -1,2 +1,0 @@
-/** The benchmark: an open-loop load whose every answer is checked. */
-package io.weft.bench;

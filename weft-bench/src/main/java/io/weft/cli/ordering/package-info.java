@@ -1,0 +1,2 @@
+/** The benchmark of the ordering layer alone. */
+package io.weft.cli.ordering;

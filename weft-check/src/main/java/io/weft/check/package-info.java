@@ -1,2 +1,0 @@
-/** Records clients' histories, and checks them against the promises. */
-package io.weft.check;

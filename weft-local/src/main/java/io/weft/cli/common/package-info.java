@@ -1,0 +1,2 @@
+/** The options, output and errors that commands share. */
+package io.weft.cli.common;

@@ -1,0 +1,2 @@
+/** Certificates and tokens. */
+package io.weft.cli.keys;

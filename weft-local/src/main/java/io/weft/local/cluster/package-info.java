@@ -1,2 +1,0 @@
-/** A cluster of processes on this machine. */
-package io.weft.local.cluster;

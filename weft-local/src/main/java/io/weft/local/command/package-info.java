@@ -1,2 +1,0 @@
-/** The options, output and errors that commands share. */
-package io.weft.local.command;

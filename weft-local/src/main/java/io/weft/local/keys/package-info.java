@@ -1,2 +1,0 @@
-/** Certificates and tokens. */
-package io.weft.local.keys;
