@@ -61,4 +61,4 @@ Only pacing the fetches could lower that, at the cost of lag. It has not been me
 
 ## Left out
 
-Failing back without a new copy, and object stores. Both are refused with a message. A revocation cannot be made on the standby alone.
+Object stores, which are refused with a message. [Failing back](failing-back.md) came later. A revocation cannot be made on the standby alone.

@@ -42,6 +42,7 @@ import picocli.CommandLine.Parameters;
             BackupCommand.class,
             StandbyCommands.Switch.class,
             StandbyCommands.Promote.class,
+            FailbackCommand.class,
             StandbyCommands.Detach.class,
             KeysCommand.class
         })

@@ -165,7 +165,7 @@ public final class Admin {
 
     /** Switches to a standby, promotes it or detaches it. */
     public StandbyAdmin standby() {
-        return new StandbyAdmin(weft, this, context.loop());
+        return new StandbyAdmin(weft, this, context);
     }
 
     public TopicAdmin topics() {

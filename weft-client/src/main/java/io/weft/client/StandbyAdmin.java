@@ -1,5 +1,10 @@
 package io.weft.client;
 
+import io.weft.client.context.ClientContext;
+import io.weft.protocol.admin.StandbyMessages.FailBack;
+import java.util.stream.Stream;
+import java.util.List;
+import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
 import io.weft.client.context.BoundLoop;
 import io.weft.protocol.admin.StandbyMessages.Detach;
 import io.weft.protocol.admin.StandbyMessages.PlanPromotion;
@@ -18,12 +23,14 @@ import java.util.function.Consumer;
 public final class StandbyAdmin {
     private final Weft weft;
     private final Admin admin;
+    private final ClientContext context;
     private final BoundLoop loop;
 
-    StandbyAdmin(Weft weft, Admin admin, BoundLoop loop) {
+    StandbyAdmin(Weft weft, Admin admin, ClientContext context) {
         this.weft = weft;
         this.admin = admin;
-        this.loop = loop;
+        this.context = context;
+        this.loop = context.loop();
     }
 
     /**
@@ -53,9 +60,54 @@ public final class StandbyAdmin {
                 .exceptionallyCompose(Admin::endedByNewHistory);
     }
 
+    /**
+     * On a cluster whose standby has been promoted: says what failing back would drop. If it had not heard of the promotion, it stops
+     * ordering now. That ends this client, like all that have known it as the primary, so connect again.
+     *
+     * @param keepsTail whether the caller means to read the {@link #tail}. It then fails without the right to read every topic
+     */
+    public CompletableFuture<FailbackPlan> planFailback(boolean keepsTail) {
+        return poll(new FailBack(false, keepsTail));
+    }
+
+    /**
+     * Readers that together give every message which failing back would drop. The last reads the log, and each of the others what one topic
+     * keeps from before the log's start.
+     */
+    public CompletableFuture<List<ReaderBuilder>> tail(FailbackPlan plan) {
+        ReaderBuilder log = weft.reader().from(Math.max(plan.sharedEnd(), plan.start())).until(plan.end());
+        if (plan.start() <= plan.sharedEnd()) {
+            return CompletableFuture.completedFuture(List.of(log));
+        }
+        return weft.topicsAsync().thenCompose(admin.topics()::records).thenApply(topics -> Stream.concat(
+                        topics.stream()
+                                .filter(topic -> !topic.isDeleted() && topic.settings().outlivesLog())
+                                .map(topic -> weft.reader().topics(topic.name()).fromKept(plan.sharedEnd()).until(plan.start())),
+                        Stream.of(log))
+                .toList());
+    }
+
+    /**
+     * On the same cluster: drops all that the new primary did not get, and makes it a standby of that. Every node then stops and must be
+     * started again. Unless that happens within ten seconds, this may fail although the cluster has failed back.
+     */
+    public CompletableFuture<Done> failBack() {
+        return poll(new FailBack(true, false))
+                .thenApply(plan -> new Done())
+                .exceptionallyCompose(thrown -> context.keepsToPrimary()
+                        ? CompletableFuture.failedFuture(thrown)
+                        : Admin.endedByNewHistory(thrown));
+    }
+
     /** On a primary: forgets its standby. Unless that hears of it, the standby must never be promoted. */
     public CompletableFuture<Done> detach() {
         return admin.change(new Detach());
+    }
+
+    private CompletableFuture<FailbackPlan> poll(FailBack request) {
+        return weft.ask(request).thenCompose(state -> state.plan() != null
+                ? CompletableFuture.completedFuture(state.plan())
+                : admin.after(Times.FAST_TICK_NS).thenCompose(due -> poll(request)));
     }
 
     private CompletableFuture<Pairing> poll(long switches, long deadlineNs, Consumer<Pairing> onWaiting) {

@@ -64,6 +64,11 @@ public final class ClientContext {
         onHistoryEnded(this::close);
     }
 
+    /** Whether it leaves a cluster that only serves readers for that one's primary. */
+    public boolean keepsToPrimary() {
+        return binding.keepsToPrimary();
+    }
+
     public BoundLoop loop() {
         return loop;
     }

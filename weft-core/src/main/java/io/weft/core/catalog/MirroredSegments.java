@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -229,6 +230,30 @@ public final class MirroredSegments {
         if (!inHeaps.isEmpty()) {
             closed.remove(inHeaps);
         }
+    }
+
+    /** Whether a closed segment of another cluster is the same here, for good. */
+    public boolean shares(Row row) {
+        long id = row.segment.id();
+        return isClosed(id)
+                && row.segment.mark() != Closed.PINNED
+                && closed.get(id).equals(row.segment)
+                && closed.closedAt(id) == row.closedAt;
+    }
+
+    /**
+     * From the command that fails back: leaves no floor and no pin, and only those of some segments that f+1 running brokers have.
+     * Brokers must take their inventories afterwards.
+     */
+    public void rewind(LongSet shared) {
+        LongPredicate stays = id -> shared.contains(id)
+                && Objects.requireNonNull(closed.holders(id)).intStream().filter(copies::counts).count() > root.faults();
+        drop(LongStream.concat(
+                        closedIds().filter(stays.negate()),
+                        root.view().unclosedSegments().keySet().stream().mapToLong(id -> id))
+                .toArray());
+        pins.clear();
+        retention.rewind();
     }
 
     /** From a command of a cluster that stops or begins to order: every segment ends where it is referred to, or has been confirmed. */

@@ -297,6 +297,13 @@ public final class Retention {
         return new Ages(floors(), clockMs, List.copyOf(marks));
     }
 
+    /** On a cluster that fails back. */
+    void rewind() {
+        Arrays.fill(floors, 0);
+        marks.clear();
+        root.change(new ViewChange.StartSet(0));
+    }
+
     /** On a standby. */
     void adopt(Ages ages) {
         Arrays.stream(Kind.values()).forEach(kind -> raiseFloor(kind, ages.floors[kind.ordinal()]));

@@ -1,5 +1,8 @@
 package io.weft.core.epochlog;
 
+import io.weft.core.history.Rewinds;
+import io.weft.protocol.wire.Request;
+import io.weft.core.epochlog.EpochMessages.StoreRewound;
 import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epochlog.EpochMessages.AddSpan;
@@ -112,8 +115,10 @@ final class EpochArchiver {
         }
         StoreBlock block = new StoreBlock(
                 epochs.get(0).number(), epochs.get(epochs.size() - 1).number() + 1, closedSegment);
+        int rewinds = Rewinds.in(cluster.view());
+        Request<Span> order = rewinds == 0 ? block : new StoreRewound(rewinds, block);
         sessions.to(new Endpoint(followers.get(failedFollowers % followers.size()), Service.ROOT))
-                .call(block, Times.SHORT_CALL_NS, span -> commit(span, List.of()), failure -> {
+                .call(order, Times.SHORT_CALL_NS, span -> commit(span, List.of()), failure -> {
                     sessions.close();
                     failedFollowers++;
                     aloneUntilNs = cluster.loop().nowNs() + ALONE_NS;

@@ -1,5 +1,9 @@
 package io.weft.core.epochlog;
 
+import io.weft.core.history.Rewinds;
+import io.weft.core.view.ClusterView;
+import io.weft.core.epochlog.EpochMessages.FollowRewound;
+import java.util.function.Supplier;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epochlog.EpochMessages.FollowEpochs;
 import io.weft.core.epochlog.EpochMessages.NewEpochs;
@@ -21,21 +25,43 @@ final class EpochFeed {
     private static final int MOST_FRAMES_AT_ONCE = 64;
 
     private final EpochWindow window;
+    private final Supplier<ClusterView> view;
     private final Map<Session, Follower> followers = new LinkedHashMap<>();
 
     /** The end of the epochs that are owed to every follower, eager or not. */
     private long dueEnd;
 
-    EpochFeed(EpochWindow window, Routes routes) {
+    /** {@code view} is the one that the window goes with. */
+    EpochFeed(EpochWindow window, Routes routes, Supplier<ClusterView> view) {
         this.window = window;
-        routes.onNotice(FollowEpochs.class, (session, follow) -> {
-                    Follower follower = followers.computeIfAbsent(session, Follower::new);
-                    follower.nextEpoch = Math.max(follower.nextEpoch, follow.firstEpoch());
-                    follower.eager = follow.eager();
-                    follower.push(window.endEpoch());
-                })
+        this.view = view;
+        routes.onNotice(FollowEpochs.class, (session, follow) -> onFollow(session, 0, follow))
+                .onNotice(FollowRewound.class, (session, ask) -> onFollow(session, ask.rewinds(), ask.follow()))
                 .onWritable(session -> push())
                 .onClose((session, cause) -> followers.remove(session));
+    }
+
+    private void onFollow(Session session, int rewinds, FollowEpochs follow) {
+        if (rewinds != Rewinds.in(view.get())) {
+            session.close();
+            return;
+        }
+        Follower follower = followers.computeIfAbsent(session, Follower::new);
+        follower.nextEpoch = Math.max(follower.nextEpoch, follow.firstEpoch());
+        follower.eager = follow.eager();
+        follower.rewinds = rewinds;
+        follower.push(window.endEpoch());
+    }
+
+    /** Call it when the view may have got more {@link Rewinds}, before the window has an epoch of that. */
+    void dropOutdated() {
+        int rewinds = Rewinds.in(view.get());
+        for (Follower follower : List.copyOf(followers.values())) {
+            if (follower.rewinds != rewinds) {
+                followers.remove(follower.session);
+                follower.session.close();
+            }
+        }
     }
 
     boolean hasFollower() {
@@ -74,6 +100,7 @@ final class EpochFeed {
         private final Session session;
         private long nextEpoch;
         private boolean eager;
+        private int rewinds;
         /** A new follower may lack the whole window, and hears nothing until the turn that encodes it has ended. */
         private int framesAtOnce = 1;
 

@@ -1,5 +1,9 @@
 package io.weft.core.epochlog;
 
+import io.weft.core.history.Rewinds;
+import io.weft.protocol.net.Reply;
+import io.weft.core.epochlog.EpochMessages.StoreRewound;
+import io.weft.core.epochlog.EpochMessages.StoreBlock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -97,8 +101,12 @@ public final class EpochLog implements RootPart {
 
     @Override
     public void register(Requests requests) {
-        feed = new EpochFeed(unarchived, requests.routes());
-        requests.routes().onRequest(EpochMessages.StoreBlock.class, followerArchiver::onRequest);
+        feed = new EpochFeed(unarchived, requests.routes(), state::view);
+        requests.routes()
+                .onRequest(StoreBlock.class, (StoreBlock block, Reply<Span> reply) -> store(0, block, reply))
+                .onRequest(
+                        StoreRewound.class,
+                        (StoreRewound ask, Reply<Span> reply) -> store(ask.rewinds(), ask.block(), reply));
         requests.query(
                 AskProgress.class,
                 ask -> new Progress(
@@ -111,6 +119,14 @@ public final class EpochLog implements RootPart {
         requests.query(AskUnarchived.class, this::findUnarchived);
         requests.command(AddSpan.class, add -> add(add.span()));
         requests.command(TrimEpochs.class, trim -> trim(trim.firstEpoch()));
+    }
+
+    private void store(int rewinds, StoreBlock block, Reply<Span> reply) {
+        if (rewinds == Rewinds.in(state.view())) {
+            followerArchiver.onRequest(block, reply);
+        } else {
+            reply.fail(FollowerArchiver.NOT_NOW);
+        }
     }
 
     @Override
@@ -189,6 +205,11 @@ public final class EpochLog implements RootPart {
         unarchived.dropBelow(saved.directory.endEpoch() > archivedEnd ? archivedEnd : 0);
         load(saved.directory);
         saved.unarchived.forEach(this::onEpoch);
+    }
+
+    /** From the command that adds to the {@link Rewinds}: leaves no epoch, as in a new cluster. */
+    public void rewind() {
+        replace(new Saved(new Directory(0, 0, List.of()), List.of()));
     }
 
     /** A copy for another loop. */
@@ -300,7 +321,11 @@ public final class EpochLog implements RootPart {
 
     @Override
     public void load(ByteBuf in) {
-        Saved saved = Wire.read(in, Saved.class);
+        replace(Wire.read(in, Saved.class));
+    }
+
+    private void replace(Saved saved) {
+        Objects.requireNonNull(feed).dropOutdated();
         load(saved.directory);
         unarchived.clear();
         saved.unarchived.forEach(unarchived::add);

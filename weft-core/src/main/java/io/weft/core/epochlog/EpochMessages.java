@@ -1,5 +1,8 @@
 package io.weft.core.epochlog;
 
+import io.weft.core.history.Rewinds;
+import io.weft.protocol.net.Session;
+import io.weft.core.view.ClusterView;
 import io.weft.core.epoch.Epoch;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
@@ -18,6 +21,17 @@ final class EpochMessages {
      */
     @Tag(0x635BE83B)
     record FollowEpochs(long firstEpoch, boolean eager) {}
+
+    /** The same in a cluster that has failed back. Only a sender with that many {@link Rewinds} answers. */
+    @Tag(0x57DB0050)
+    record FollowRewound(int rewinds, FollowEpochs follow) {}
+
+    /** Sends whichever of the two fits a view. */
+    static void follow(Session session, ClusterView view, long firstEpoch, boolean eager) {
+        FollowEpochs follow = new FollowEpochs(firstEpoch, eager);
+        int rewinds = Rewinds.in(view);
+        session.tell(rewinds == 0 ? follow : new FollowRewound(rewinds, follow));
+    }
 
     /** Consecutive epochs. With none, it says that the sender has just heard from the root's leader. */
     @Tag(0x3BD2B2AA)
@@ -58,6 +72,10 @@ final class EpochMessages {
      */
     @Tag(0xAC291C4C)
     record StoreBlock(long firstEpoch, long endEpoch, long closedSegment) implements Request<Span> {}
+
+    /** The same in a cluster that has failed back. A voter that has yet to apply that has other epochs of those numbers. */
+    @Tag(0x57DB0051)
+    record StoreRewound(int rewinds, StoreBlock block) implements Request<Span> {}
 
     /** Gives up the epochs below one, but none that a shard may still replay. */
     @Tag(0xCC11CFEC)

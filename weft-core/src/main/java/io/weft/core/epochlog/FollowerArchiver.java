@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Those epochs are committed, and the leader commits the block's place itself, so it does not matter who asks or how late.
  */
 final class FollowerArchiver {
-    private static final Failure NOT_NOW = new Failure(Failure.Code.UNAVAILABLE, "this voter cannot store that block");
+    static final Failure NOT_NOW = new Failure(Failure.Code.UNAVAILABLE, "this voter cannot store that block");
 
     private final Host host;
     private final Agent agent;

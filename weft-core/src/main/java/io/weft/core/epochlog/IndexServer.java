@@ -59,7 +59,7 @@ public final class IndexServer {
     private IndexServer(Host host, Cluster cluster) {
         this.cluster = cluster;
         this.window = new EpochWindow(cluster.loop().allocator());
-        this.children = new EpochFeed(window, nodeRoutes);
+        this.children = new EpochFeed(window, nodeRoutes, cluster::view);
         this.places = new SegmentLocator(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);

@@ -36,10 +36,11 @@ final class RememberedEpochs {
                 .limit(ASKED)
                 .toList();
         Loop loop = cluster.loop();
-        return Steps.forEach(loop, asked, member -> collect(loop, member.address(), into));
+        return Steps.forEach(loop, asked, member -> collect(cluster, member.address(), into));
     }
 
-    private static CompletableFuture<Void> collect(Loop loop, String address, Map<Long, Epoch> into) {
+    private static CompletableFuture<Void> collect(Cluster cluster, String address, Map<Long, Epoch> into) {
+        Loop loop = cluster.loop();
         long askedMs = loop.wallMs();
         boolean[] heard = {false};
         Routes routes = new Routes().onNotice(NewEpochs.class, (session, news) -> {
@@ -49,7 +50,7 @@ final class RememberedEpochs {
             }
         });
         Session session = Session.connect(loop, new Endpoint(address, Service.EPOCHS), routes);
-        session.tell(new FollowEpochs(0, true));
+        EpochMessages.follow(session, cluster.view(), 0, true);
         return Steps.repeat(loop, () -> {
                     CompletableFuture<Boolean> more = new CompletableFuture<>();
                     heard[0] = false;

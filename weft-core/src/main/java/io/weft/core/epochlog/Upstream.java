@@ -260,7 +260,7 @@ final class Upstream {
         if (ownsOrStandsBy && !voters.isEmpty()) {
             String voter = voters.get(silentChecks / SILENT_CHECKS % voters.size());
             bridge = Session.connect(cluster.loop(), new Endpoint(voter, Service.ROOT), bridgeRoutes);
-            bridge.tell(new FollowEpochs(nextEpoch(), false));
+            EpochMessages.follow(bridge, cluster.view(), nextEpoch(), false);
         }
     }
 
@@ -288,7 +288,7 @@ final class Upstream {
 
     private void ask() {
         if (session != null) {
-            session.tell(new FollowEpochs(nextEpoch(), eagerChecksLeft > 0));
+            EpochMessages.follow(session, cluster.view(), nextEpoch(), eagerChecksLeft > 0);
         }
     }
 }

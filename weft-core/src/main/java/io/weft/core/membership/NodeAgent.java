@@ -1,5 +1,6 @@
 package io.weft.core.membership;
 
+import io.weft.core.history.Rewinds;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.context.Agent;
 import io.weft.core.context.Cluster;
@@ -342,6 +343,11 @@ public final class NodeAgent implements Agent {
 
     private void publish() {
         if (halting) {
+            return;
+        }
+        if (knowledge.self().incarnation() != 0 && Rewinds.in(views.view()) != Rewinds.in(knowledge.view())) {
+            halting = true;
+            host.halt("the cluster is failing back, so what this node has in memory is out of date. Start it again");
             return;
         }
         if (granted.areForgottenIn(views.view())) {

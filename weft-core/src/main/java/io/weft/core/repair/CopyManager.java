@@ -75,6 +75,9 @@ public final class CopyManager {
     /** The segments that a repair, an offer or a deletion is under way for, which shuts out the others. */
     private final LongLinkedOpenHashSet claimed = new LongLinkedOpenHashSet();
 
+    /** Those that have been claimed since fates were last asked for. A standby copies again some that failing back has made gone. */
+    private final LongLinkedOpenHashSet claimedSinceAsking = new LongLinkedOpenHashSet();
+
     private Replica self = new Replica(0, 0);
     private long turns;
     /** The last segment that the inventory has covered. */
@@ -131,6 +134,9 @@ public final class CopyManager {
 
     /** Claims a segment for a repair, unless it may be about to be deleted. */
     boolean claim(long segment) {
+        if (busy) {
+            claimedSinceAsking.add(segment);
+        }
         return claimed.add(segment);
     }
 
@@ -242,6 +248,8 @@ public final class CopyManager {
                     id -> id < view.nextSegment() && !view.unclosedSegments().containsKey(id));
             if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
                 askedFatesNs = nowNs;
+                claimedSinceAsking.clear();
+                claimedSinceAsking.addAll(claimed);
                 nextFloorsNs = nowNs + Times.LONG_RETRY_NS;
                 ask(
                         new AskFates(self.node(), closed, deletions),
@@ -286,6 +294,7 @@ public final class CopyManager {
         floors = fates.floors();
         Optional.ofNullable(fates.deletions()).ifPresent(this::onDeletions);
         LongArrayList gone = new LongArrayList(fates.gone());
+        gone.removeAll(claimedSinceAsking);
         for (Kind kind : Arrays.copyOf(Kind.values(), Math.min(floors.length, Kind.values().length))) {
             gone.addAll(LongArrayList.wrap(listed.takeBelow(kind, fates.floors()[kind.ordinal()])));
         }

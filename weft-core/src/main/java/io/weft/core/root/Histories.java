@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.history.Rewinds;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.history.Lineage;
@@ -39,8 +40,8 @@ final class Histories implements RootPart {
      */
     private static final long SEGMENTS_A_SECOND = 1L << 28;
 
-    /** An accepted rollback must pass the forgotten ids even if the clock has gone back. */
-    private static final long SEGMENTS_AFTER_ROLLBACK = 1L << 44;
+    /** An accepted rollback must pass the forgotten ids even if the clock has gone back, and a promotion those of the old primary. */
+    private static final long UNKNOWN_SEGMENTS = 1L << 44;
 
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
     @Tag(0x10DEF7CB)
@@ -163,6 +164,20 @@ final class Histories implements RootPart {
         pending &= ownEra < era;
     }
 
+    /** From a command: the cluster goes on in a history that has parted from its own. No incarnation or shard outlasts that. */
+    void rewindInto(Lineage other) {
+        Lineage known = Objects.requireNonNull(machine.view().fact(Lineage.class));
+        machine.change(ViewChange.FactSet.of(Objects.requireNonNull(Origin.of(machine.view()))));
+        set(new Lineage(other.history(), known.era(), other.firstSerial(), other.number(), other.ancestors()));
+        shards.removeAll();
+        members.endAll();
+    }
+
+    /** From a command that has begun a history: passes the ids of the last that this root cannot know of. */
+    void passUnknownSegments() {
+        Rollbacks.skipTo(machine, machine.view().nextSegment() + UNKNOWN_SEGMENTS);
+    }
+
     private boolean isNew() {
         return machine.view().members().isEmpty();
     }
@@ -188,7 +203,7 @@ final class Histories implements RootPart {
         } else if (known.era() < command.era && isAccepted()) {
             machine.parts().forEach(RootPart::onWentBack);
             branch(command.era, command.log);
-            Rollbacks.skipTo(machine, machine.view().nextSegment() + SEGMENTS_AFTER_ROLLBACK);
+            passUnknownSegments();
         } else if (known.era() < command.era) {
             if (!Objects.requireNonNull(Origin.of(machine.view())).isPending()) {
                 machine.parts().forEach(RootPart::onWentBack);

@@ -1,5 +1,9 @@
 package io.weft.core.root;
 
+import java.util.Objects;
+import io.weft.core.history.NotedEpoch;
+import java.util.stream.IntStream;
+import io.weft.protocol.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -128,12 +132,36 @@ public final class Mirror {
     /** Begins a new history, whose log goes on at a position after one hole. */
     public void branchAt(long position, long random) {
         histories.branch(random);
+        histories.passUnknownSegments();
         machine.change(ViewChange.FactSet.of(PromotionHoles.in(machine.view()).plus(machine.end(), position)));
         machine.addHole(position);
         machine.parts().forEach(RootPart::onPromoted);
     }
 
+    /** On the leader: the copied parts of a root that has had no entry. */
+    public List<SavedPart> blankParts() {
+        return copied(Objects.requireNonNull(machine.blank())).map(Mirror::save).toList();
+    }
+
+    /**
+     * Makes the log's counters and the copied parts those of a new standby of a history, and ends every node's incarnation.
+     *
+     * @param facts the view's that are about the log
+     */
+    public void rewindInto(Lineage primarys, List<Class<? extends Record>> facts, List<SavedPart> blank) {
+        histories.rewindInto(primarys);
+        Stream.concat(facts.stream(), Stream.of(NotedEpoch.class))
+                .forEach(type -> machine.change(new ViewChange.FactCleared(Wire.tag(type))));
+        load(new Counters(0, 0, 0, 0, 0), blank);
+        IntStream.rangeClosed(3, machine.view().format())
+                .forEach(format -> copied().forEach(part -> part.onFormatRaised(format)));
+    }
+
     private Stream<RootPart> copied() {
+        return copied(machine);
+    }
+
+    private static Stream<RootPart> copied(RootMachine machine) {
         return machine.parts().stream().filter(part -> !OWN.contains(part.name()) && !UNSAVED.contains(part.name()));
     }
 }

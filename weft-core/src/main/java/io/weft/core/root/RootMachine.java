@@ -297,7 +297,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         for (ShardInfo shard : view.shards()) {
             bucket = shard.firstBucket() == bucket ? shard.endBucket() : -1;
         }
-        if (bucket != Buckets.COUNT) {
+        if (bucket != Buckets.COUNT && !view.shards().isEmpty()) {
             throw new IllegalStateException("a bucket has no owner or two: " + view.shards());
         }
     }

@@ -222,6 +222,13 @@ final class Shards implements RootPart {
         chooseStandbys(null);
     }
 
+    /** From a command: leaves no shard, as in a new cluster. */
+    void removeAll() {
+        pins.clear();
+        state.change(new ViewChange.ShardsSet(
+                List.of(), state.view().shards().stream().map(ShardInfo::id).toList()));
+    }
+
     private ShardInfo begin(Slot slot) {
         return new ShardInfo(
                 slot.shard,

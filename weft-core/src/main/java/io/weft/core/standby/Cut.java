@@ -1,5 +1,7 @@
 package io.weft.core.standby;
 
+import io.weft.core.view.ClusterView;
+import io.weft.core.history.LeaderTerms;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.root.Mirror;
 import io.weft.core.view.Partner;
@@ -39,6 +41,13 @@ record Cut(
     @Sized
     record Mark(long ticket, long leaderTerm, long version) {
         static final Mark NONE = new Mark(0, 0, 0);
+
+        /** Whether the cluster that gave the cut has been rolled back to before it. */
+        boolean isForgottenBy(ClusterView view) {
+            return leaderTerm > view.leaderTerm()
+                    || (leaderTerm == view.leaderTerm() && version > view.version())
+                    || (leaderTerm != 0 && LeaderTerms.in(view).excludes(leaderTerm, version, false));
+        }
     }
 
     record Broker(int node, String address) {}

@@ -59,7 +59,7 @@ final class CutFollower {
     private final List<String> configured;
     private final long window;
     private final SegmentCopier copier;
-    private @Nullable ClientContext primary;
+    private final PartnerLink link;
     private @Nullable Failure handOverRefusal;
     private long reportedEnd;
     private long handOverUntilNs;
@@ -74,12 +74,12 @@ final class CutFollower {
         this.configured = settings.get(ClusterSettings.FOLLOW);
         this.window = settings.get(ClusterSettings.FOLLOW_WINDOW);
         this.copier = new SegmentCopier(pair, leadership);
+        this.link = new PartnerLink(pair, leadership, configured);
         this.handOverUntilNs = loop.nowNs();
         this.nextWarningNs = loop.nowNs();
     }
 
     void start() {
-        leadership.onEnd(this::disconnect);
         nextRound();
     }
 
@@ -116,7 +116,7 @@ final class CutFollower {
         Role role = pair.partner().role();
         boolean isNew = pair.root.view().fact(Lineage.class) == null;
         if (!leadership.isActive() || !(isNew || role.follows() || role == Role.PROMOTED)) {
-            disconnect();
+            link.disconnect();
             return;
         }
         long beganNs = loop.nowNs();
@@ -142,14 +142,14 @@ final class CutFollower {
     }
 
     private CompletableFuture<Done> begin() {
-        return ask(new AskLineage())
+        return link.ask(new AskLineage())
                 .thenCompose(lineage -> leadership.commit(new BeginFollowing(
                         lineage, pair.mirror.era(), loop.random().nextLong(1, Long.MAX_VALUE), configured)));
     }
 
     private CompletableFuture<Done> tellOfPromotion() {
         Partner self = pair.self();
-        return ask(new Supersede(self.id(), self.addresses()))
+        return link.ask(new Supersede(self.id(), self.addresses()))
                 .thenCompose(told -> leadership.commit(new EndPair(self.id())));
     }
 
@@ -165,7 +165,7 @@ final class CutFollower {
                 behindMs(),
                 isClose && loop.nowNs() - handOverUntilNs < 0,
                 copier.takeRebuilt());
-        return ask(ask).exceptionallyCompose(thrown -> onRefused(ask, thrown))
+        return link.ask(ask).exceptionallyCompose(thrown -> onRefused(ask, thrown))
                 .thenCompose(this::readRest)
                 .thenCompose(cut -> {
                     reportedEnd = cut.counters().end();
@@ -179,7 +179,7 @@ final class CutFollower {
     private void fetchAhead(CompletableFuture<?> copied, long sinceNs) {
         loop.schedule(Times.TICK_NS, () -> {
             if (!copied.isDone() && leadership.isActive() && loop.nowNs() - sinceNs < Times.RELAYED_CALL_NS) {
-                ask(new AskGrowth(pair.partner().id())).thenAccept(growth -> {
+                link.ask(new AskGrowth(pair.partner().id())).thenAccept(growth -> {
                     copier.copyAhead(growth);
                     fetchAhead(copied, sinceNs);
                 });
@@ -204,7 +204,7 @@ final class CutFollower {
                         loop,
                         () -> bytes.writerIndex() >= first.totalBytes()
                                 ? completedFuture(false)
-                                : ask(new ReadCut(first.ticket(), bytes.writerIndex()))
+                                : link.ask(new ReadCut(first.ticket(), bytes.writerIndex()))
                                         .thenApply(page ->
                                                 bytes.writeBytes(page.bytes()).writerIndex() < first.totalBytes()))
                 .thenApply(done -> Wire.read(bytes, Cut.class));
@@ -231,28 +231,4 @@ final class CutFollower {
                 .thenApply(loaded -> new Done());
     }
 
-    /** After a failure the next question goes to any address, since one of them may now be another cluster's. */
-    private <R> CompletableFuture<R> ask(Request<R> request) {
-        if (primary == null) {
-            List<String> seeds = new ArrayList<>(Stream.concat(pair.partner().addresses().stream(), configured.stream())
-                    .distinct()
-                    .toList());
-            Collections.rotate(seeds, loop.random().nextInt(seeds.size()));
-            primary = new ClientContext(new PartnerLoop(loop), seeds, new Binding(History.NONE));
-        }
-        CompletableFuture<R> reply = new CompletableFuture<>();
-        primary.ask(request, Times.LONG_CALL_NS, Times.RELAYED_CALL_NS, reply::complete, failure -> {
-            disconnect();
-            Steps.failing(reply).accept(failure);
-        });
-        return reply;
-    }
-
-    private void disconnect() {
-        ClientContext open = primary;
-        primary = null;
-        if (open != null) {
-            open.close();
-        }
-    }
 }

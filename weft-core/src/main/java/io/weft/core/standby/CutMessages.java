@@ -61,6 +61,21 @@ final class CutMessages {
     @Sized
     record Growth(List<Row> rows, List<Cut.Broker> brokers) {}
 
+    /** An old primary's first question when it is to fail back. It is refused unless its standby has been promoted. */
+    @Tag(0x57DB0025)
+    record AskParting(long pair) implements OfPartner<Successor> {}
+
+    /** {@code obstacle} says why the promoted cluster cannot be followed, or is empty. */
+    @Sized
+    record Successor(Parting parting, Lineage lineage, List<String> addresses, String obstacle) {}
+
+    /** Asks for those of some segments that are closed. */
+    @Tag(0x57DB0026)
+    record AskRows(long[] segments) implements OfPartner<Rows> {}
+
+    @Sized
+    record Rows(History history, List<Row> rows) {}
+
     /** A promoted standby tells its old primary, and gives its own addresses. It does nothing to a cluster of another pair. */
     @Tag(0x57DB0023)
     record Supersede(long pair, List<String> addresses) implements OfPartner<Done>, Upgrade.Format6 {}

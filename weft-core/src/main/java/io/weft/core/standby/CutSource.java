@@ -1,5 +1,9 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.CutMessages.Rows;
+import io.weft.core.standby.CutMessages.Successor;
+import io.weft.core.standby.CutMessages.AskRows;
+import io.weft.core.standby.CutMessages.AskParting;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.history.LeaderTerms;
@@ -183,6 +187,37 @@ final class CutSource {
         });
     }
 
+    Successor onAskParting(AskParting ask) {
+        Parting parting = root.view().fact(Parting.class);
+        if (parting == null || parting.pair() != ask.pair()) {
+            throw invalid("it is not a promoted standby of this cluster");
+        }
+        Role role = pair.partner().role();
+        String obstacle = "";
+        if (!parting.begun().equals(pair.history())) {
+            obstacle = "the new primary has begun another history since its promotion, and may have lost what this cluster has"
+                    + Failback.REMEDY;
+        } else if (role.isReadOnly()) {
+            obstacle = "the promoted cluster only serves readers now: switch back to it, and detach its standby";
+        } else if (role == Role.PRIMARY) {
+            obstacle = "the new primary has another standby: run `weft admin detach` on the new primary";
+        }
+        Lineage lineage = Objects.requireNonNull(root.view().fact(Lineage.class));
+        return new Successor(parting, lineage, pair.self().addresses(), obstacle);
+    }
+
+    Rows onAskRows(AskRows ask) {
+        if (ask.segments().length > Failback.SEGMENTS_A_QUESTION) {
+            throw invalid("too many segments");
+        }
+        return new Rows(
+                pair.history(),
+                Arrays.stream(ask.segments())
+                        .filter(pair.segments::isClosed)
+                        .mapToObj(pair.segments::closedRow)
+                        .toList());
+    }
+
     Growth onAskGrowth(AskGrowth ask) {
         List<Row> rows =
                 ask.pair() == pair.partner().id() ? pair.segments.unclosedRows().toList() : List.of();
@@ -228,8 +263,6 @@ final class CutSource {
     /** The standby may have what this cluster has given up or forgotten, so it is left as it is. */
     private void check(AskCut ask) {
         requireCopyable();
-        ClusterView view = root.view();
-        Cut.Mark loaded = ask.loaded();
         String remedy =
                 ". The standby keeps what it has. Promote it, or detach it and start it again with empty folders";
         if (ask.window() <= 0
@@ -241,11 +274,7 @@ final class CutSource {
         } else if (!ask.history().equals(pair.history())) {
             throw invalid("the primary has begun the history " + pair.history() + remedy);
         } else if (pair.serves(ask.standby())
-                && (ask.nextEpoch() > root.nextEpoch()
-                        || loaded.leaderTerm() > view.leaderTerm()
-                        || (loaded.leaderTerm() == view.leaderTerm() && loaded.version() > view.version())
-                        || (loaded.leaderTerm() != 0
-                                && LeaderTerms.in(view).excludes(loaded.leaderTerm(), loaded.version(), false)))) {
+                && (ask.nextEpoch() > root.nextEpoch() || ask.loaded().isForgottenBy(root.view()))) {
             throw invalid("the primary has been rolled back" + remedy);
         }
     }

@@ -1,5 +1,9 @@
 package io.weft.core.standby;
 
+import io.weft.core.history.Rewinds;
+import io.weft.core.standby.PairCommands.Rewind;
+import io.weft.core.standby.PairCommands.NoteShared;
+import io.weft.core.shard.CountsSetBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -62,6 +66,7 @@ final class Pair {
     /** The view's facts that are about the log, and not about a cluster's nodes. */
     static final List<Class<? extends Record>> COPIED_FACTS = List.of(
             ArchiveBounds.class,
+            CountsSetBack.class,
             GivenUp.class,
             IndexPlan.class,
             LostCounts.class,
@@ -87,15 +92,20 @@ final class Pair {
     /** For the simulator: hears the ticket of each cut in the moment in which it is taken or has been loaded. */
     LongConsumer onCut = ticket -> {};
 
-    /** The archive's segments that have come since the last cut. No floor would ever drop them. */
+    /**
+     * The archive's segments that have come since the last cut. No floor would ever drop them. On a cluster that is
+     * about to fail back, the segments that it shares with the new primary instead.
+     */
     private final LongSortedSet ahead = new LongAVLTreeSet();
 
     private ByteBuf pieces = Unpooled.buffer();
-    private Loaded loaded = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING);
+    private Loaded loaded = Loaded.NOTHING;
 
     /** The last cut, when the standby's leader asked for it, the time of the primary's last entry in it, and what the primary keeps. */
     @Sized
-    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping) {}
+    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping) {
+        static final Loaded NOTHING = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING);
+    }
 
     @Sized
     record SavedPair(Loaded loaded, long[] ahead, byte[] pieces) {}
@@ -121,6 +131,8 @@ final class Pair {
         requests.command(LoadCut.class, this::addPiece);
         requests.command(EndPair.class, this::end);
         requests.command(Promote.class, this::promote);
+        requests.command(NoteShared.class, this::noteShared);
+        requests.command(Rewind.class, this::rewind);
     }
 
     Partner partner() {
@@ -203,8 +215,7 @@ final class Pair {
                 "this standby has been detached, so its primary may have given out any position."
                         + " Empty its folders, and start it again with follow";
             case SUPERSEDED ->
-                "this cluster's standby has been promoted, and it cannot fail back with its data. Read what it has,"
-                        + " then empty its folders and start it with follow set to the new primary";
+                "this cluster's standby has been promoted: run `weft admin failback` here first";
             case ALONE, PRIMARY, PROMOTED -> "this cluster is no standby: give --server the standby's address";
         };
         if (!why.isEmpty()) {
@@ -357,8 +368,41 @@ final class Pair {
         segments.closeAll();
         set(partner().as(Role.PROMOTED));
         mirror.changeSite();
+        History left = history();
+        long sharedEnd = root.end();
         mirror.branchAt(partner().ceiling(), command.random() & Long.MAX_VALUE);
+        root.change(ViewChange.FactSet.of(new Parting(
+                partner().id(), left, history(), loaded.mark, sharedEnd, root.view().nextSegment())));
         return new Done();
+    }
+
+    private Done noteShared(NoteShared command) {
+        requireSuperseded(partner().id());
+        if (command.isFirst()) {
+            ahead.clear();
+        }
+        ahead.addAll(LongArrayList.wrap(command.segments()));
+        return new Done();
+    }
+
+    private Done rewind(Rewind command) {
+        requireSuperseded(command.pair());
+        // It comes first, so that no running node takes any of the other changes.
+        root.change(ViewChange.FactSet.of(new Rewinds(Rewinds.in(root.view()) + 1)));
+        segments.rewind(ahead);
+        mirror.rewindInto(command.lineage(), COPIED_FACTS, command.blank());
+        epochs.rewind();
+        ahead.clear();
+        pieces = Unpooled.buffer();
+        loaded = Loaded.NOTHING;
+        set(new Partner(Role.STARTING, command.random(), 0, command.primary(), 0));
+        return new Done();
+    }
+
+    private void requireSuperseded(long pair) {
+        if (partner().role() != Role.SUPERSEDED || partner().id() != pair) {
+            throw new Refusal(Failure.Code.FENCED, "this cluster has failed back already");
+        }
     }
 
     private void requireFollowing() {

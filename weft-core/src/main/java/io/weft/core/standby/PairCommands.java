@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.root.Mirror;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.MirroredSegments.Arrival;
 import io.weft.core.history.Lineage;
@@ -32,6 +33,15 @@ final class PairCommands {
     /** A piece of a {@link Cut}. The last one loads it. {@code askedMs} is by the standby's clock. */
     @Tag(0x57DB0034)
     record LoadCut(int offset, int totalBytes, byte[] bytes, long window, long askedMs)
+            implements Request<Done>, Upgrade.Format6 {}
+
+    /** On an old primary: the promoted cluster has these segments too. */
+    @Tag(0x57DB0036)
+    record NoteShared(boolean isFirst, long[] segments) implements Request<Done>, Upgrade.Format6 {}
+
+    /** Makes the old primary of a pair a new standby that has the shared segments. {@code random} names the next pair. */
+    @Tag(0x57DB0037)
+    record Rewind(long pair, Lineage lineage, List<String> primary, long random, List<Mirror.SavedPart> blank)
             implements Request<Done>, Upgrade.Format6 {}
 
     /** A standby has heard that it was detached, or a promoted one has told its old primary. */

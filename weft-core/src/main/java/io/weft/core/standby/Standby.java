@@ -1,5 +1,10 @@
 package io.weft.core.standby;
 
+import io.weft.protocol.admin.StandbyMessages.FailBack;
+import java.util.Objects;
+import io.weft.core.standby.CutMessages.AskRows;
+import io.weft.protocol.admin.StandbyMessages.FailbackState;
+import io.weft.core.standby.CutMessages.AskParting;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -45,13 +50,16 @@ public final class Standby implements RootPart {
             + " Bring it back, or run `weft admin detach`";
 
     private final Host host;
+    private final Root root;
     final Pair pair;
     private final CutSource source;
     private @Nullable Leadership leadership;
     private @Nullable CutFollower follower;
+    private @Nullable Failback failback;
 
     public Standby(Host host, Root root, Catalog catalog, EpochLog epochs) {
         this.host = host;
+        this.root = root;
         this.pair = new Pair(root.state(), root.mirror(), catalog.mirrored(), epochs);
         this.source = new CutSource(host, pair, root.loop());
     }
@@ -62,6 +70,15 @@ public final class Standby implements RootPart {
         forPartner(front, ReadCut.class);
         forPartner(front, AskGrowth.class);
         forPartner(front, Supersede.class);
+        forPartner(front, AskParting.class);
+        forPartner(front, AskRows.class);
+        front.onRequest(FailBack.class, (Cluster cluster, FailBack request, Reply<FailbackState> reply) -> {
+            if (request.keepsTail() && !reply.session().connection().principal().mayAll(Principal.Right.READ)) {
+                reply.fail(Failure.Code.DENIED, "saving the tail needs the right to read every topic");
+            } else {
+                FrontRoutes.<FailbackState, FailBack>asAdmin(same -> same).handle(cluster, request, reply);
+            }
+        });
         front.onRequest(SwitchRoles.class, FrontRoutes.asAdmin(request -> request));
         front.onRequest(PlanPromotion.class, FrontRoutes.asAdmin(request -> request));
         front.forwardAdmin(Promote.class, request -> request);
@@ -104,6 +121,9 @@ public final class Standby implements RootPart {
         pair.register(requests);
         requests.query(AskLineage.class, source::onAskLineage);
         requests.query(AskGrowth.class, source::onAskGrowth);
+        requests.query(AskParting.class, source::onAskParting);
+        requests.query(AskRows.class, source::onAskRows);
+        requests.query(FailBack.class, ask -> Objects.requireNonNull(failback).onAsk(ask));
         requests.query(ReadCut.class, source::onRead);
         requests.query(
                 PlanPromotion.class, query -> pair.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
@@ -175,6 +195,7 @@ public final class Standby implements RootPart {
     @Override
     public void lead(Leadership term) {
         leadership = term;
+        failback = new Failback(pair, term, root::voters);
         source.onLeading();
         Role role = pair.partner().role();
         if (role.follows() || role == Role.PROMOTED || pair.mirror.awaitsPrimary()) {

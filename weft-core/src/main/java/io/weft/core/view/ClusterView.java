@@ -115,6 +115,8 @@ public record ClusterView(
             newLeader = began.leader();
         } else if (change instanceof ViewChange.FactSet fact) {
             newFacts = persistent(facts).plus(fact.tag(), fact);
+        } else if (change instanceof ViewChange.FactCleared cleared) {
+            newFacts = persistent(facts).minus(cleared.tag());
         } else {
             newStart = ((ViewChange.StartSet) change).start();
         }

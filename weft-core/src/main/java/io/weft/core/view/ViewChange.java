@@ -32,6 +32,10 @@ public sealed interface ViewChange {
     @Tag(0x5256F0C0)
     record StartSet(long start) implements ViewChange {}
 
+    /** Makes a fact as if it had never been set. From format 6 on. */
+    @Tag(0x57DB0013)
+    record FactCleared(int tag) implements ViewChange {}
+
     /** Sets one of the view's facts: a small record, of which there is one for each type. See {@link ClusterView#fact}. */
     @Tag(0x22235E36)
     record FactSet(int tag, byte[] value) implements ViewChange {

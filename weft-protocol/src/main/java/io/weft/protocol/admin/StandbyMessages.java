@@ -1,5 +1,7 @@
 package io.weft.protocol.admin;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -52,6 +54,34 @@ public final class StandbyMessages {
             return FIRST_RELEASE;
         }
     }
+
+    /**
+     * Asks a cluster whose standby has been promoted what failing back would drop, or has it fail back. Ask until there is a plan, or the
+     * history has ended. A cluster that can fail back changes no more, so a late copy does only what was asked for.
+     *
+     * @param goes whether it is to fail back
+     * @param keepsTail whether the sender means to read all that is dropped, and so needs the right to
+     */
+    @Tag(0x57DB0005)
+    public record FailBack(boolean goes, boolean keepsTail) implements Request<FailbackState> {
+        @Override
+        public int release() {
+            return FIRST_RELEASE;
+        }
+    }
+
+    /** It has no plan while the work goes on. */
+    @Sized
+    public record FailbackState(@Nullable FailbackPlan plan) {}
+
+    /**
+     * @param primary addresses of the promoted cluster
+     * @param sharedEnd the first position that the promoted cluster did not get, where the tail begins
+     * @param start of this cluster's log
+     * @param end of this cluster's log, and so of its tail
+     */
+    @Sized
+    public record FailbackPlan(List<String> primary, long sharedEnd, long start, long end) {}
 
     /** Has a primary forget its standby. */
     @Since(FIRST_RELEASE)

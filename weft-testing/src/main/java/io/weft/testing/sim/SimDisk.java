@@ -243,7 +243,7 @@ public final class SimDisk {
         return world.localNs() >= givenUpNs && world.localNs() < stalledUntilNs;
     }
 
-    boolean hasFailed() {
+    public boolean hasFailed() {
         return failed;
     }
 

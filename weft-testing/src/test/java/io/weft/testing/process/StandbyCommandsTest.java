@@ -87,6 +87,43 @@ class StandbyCommandsTest {
         }
     }
 
+    @Test
+    void anOldPrimarySavesItsTailFailsBackAndIsSwitchedBack(@TempDir Path folder) throws Exception {
+        try (LocalCluster east = LocalCluster.temporary(folder, small().secure(true));
+                LocalCluster west = LocalCluster.temporary(folder, LocalStandby.follow(east, small()))) {
+            Path both = Files.writeString(
+                    folder.resolve("both.pem"),
+                    Files.readString(east.folder().resolve("ca.pem"))
+                            + Files.readString(west.folder().resolve("ca.pem")));
+            String secure = "--tls-ca " + both + " --token-file " + east.folder().resolve("admin.token");
+            Cli atEast = Cli.at(east.servers());
+            Cli atWest = Cli.at(west.servers());
+            LocalStandby.prepareSwitch(east, west);
+            atEast.feed("shared\n", "publish --topic orders", secure).expect(0);
+            atWest.run("read --from 0 --count 1 --follow", secure).expect(0);
+            west.down();
+            atEast.feed("lost\n", "publish --topic orders", secure).expect(0);
+            east.down();
+            west.up();
+            atWest.run("admin promote --accept-data-loss", secure).expect(0);
+            atWest.feed("new\n", "publish --topic orders", secure).expect(0);
+            east.up();
+
+            assertThat(atEast.run("admin failback", secure).expect(0).out()).contains("below position 1.", "ends at 2");
+            assertThat(atEast.run("admin failback --tail", both, secure).expect(2).err()).contains("never overwritten");
+            Path tail = folder.resolve("tail.jsonl");
+            assertThat(atEast.run("admin failback --tail", tail, secure).expect(0).out()).contains("Saved 1 messages");
+            assertThat(Files.readAllLines(tail)).singleElement().asString().contains("\"position\":1,", "\"value\":\"lost\"");
+            assertThat(east.nodes()).noneMatch(LocalNode::isRunning);
+            east.up();
+            atEast.run("admin switch", secure).expect(0);
+            west.down();
+            atEast.feed("back\n", "publish --topic orders", secure).expect(0);
+
+            assertThat(atEast.run("read --from 0", secure).expect(0).lines()).containsExactly("shared", "new", "back");
+        }
+    }
+
     private static Layout small() {
         return new Layout().nodes(3).faults(1);
     }

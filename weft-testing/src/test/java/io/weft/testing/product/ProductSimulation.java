@@ -88,6 +88,9 @@ public final class ProductSimulation {
                 restore();
             }
         }
+        if (stage.hasStandby) {
+            failBack();
+        }
         return new Result(
                 stage.ledger.messages.size(), watch.commands(), audience.bytesThroughHeads, stage.world.eventCount());
     }
@@ -165,6 +168,17 @@ public final class ProductSimulation {
             backups.forget();
             audience.leaveDuring(() -> book.renumberDuring(standbys::promote));
         }
+        audit();
+    }
+
+    /** The cluster that has failed back is then the primary for one more round. */
+    private void failBack() {
+        backups.forget();
+        audience.leaveDuring(() -> book.renumberDuring(standbys::promoteAndFailBack));
+        audit();
+        audience.leaveDuring(standbys::switchForGood);
+        playRound();
+        backups.finish();
         audit();
     }
 

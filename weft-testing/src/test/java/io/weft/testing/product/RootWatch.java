@@ -2,6 +2,7 @@ package io.weft.testing.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.history.Rewinds;
 import io.weft.core.archive.ArchiveCover;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.FileEntry;
@@ -34,6 +35,7 @@ final class RootWatch {
     private final Set<ArchiveCover.Gap> gaps = new HashSet<>();
     private long newestStart;
     private long commands;
+    private SimCluster stray;
 
     RootWatch(Stage stage) {
         this.stage = stage;
@@ -44,9 +46,14 @@ final class RootWatch {
     /** A cluster is held to the invariants while it orders, and to its primary's state while it follows. */
     void watch(SimCluster cluster) {
         cluster.onEachRoot(root -> {
-            Consumer<List<RootPart>> check = new Voter(root.state())::check;
+            Consumer<List<RootPart>> check = new Voter(cluster, root.state())::check;
             root.inspect(check.andThen(cuts::watch));
         });
+    }
+
+    /** For an old primary, whose log is no longer the one that counts. */
+    void ignoreUntilRewound(SimCluster old) {
+        stray = old;
     }
 
     long commands() {
@@ -75,6 +82,7 @@ final class RootWatch {
     }
 
     private final class Voter {
+        private final SimCluster cluster;
         private final RootState root;
         private final ArchiveCover cover = new ArchiveCover(trees);
         private final Map<String, Topic> topics = new HashMap<>();
@@ -83,12 +91,13 @@ final class RootWatch {
         private long nextSegment = Long.MAX_VALUE;
         private long version;
 
-        Voter(RootState root) {
+        Voter(SimCluster cluster, RootState root) {
+            this.cluster = cluster;
             this.root = root;
         }
 
         void check(List<RootPart> parts) {
-            if (Partner.isReadOnly(root.view())) {
+            if (Partner.isReadOnly(root.view()) || (cluster == stray && Rewinds.in(root.view()) == 0)) {
                 return;
             }
             commands++;

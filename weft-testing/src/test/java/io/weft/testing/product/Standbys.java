@@ -1,5 +1,10 @@
 package io.weft.testing.product;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+
+import io.weft.testing.standby.Supervisor;
+import io.weft.client.Publisher;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,12 +123,73 @@ final class Standbys {
         long end = catchUp().status().end();
         stage.note("the operator: promote the standby, which ends at %d", end);
         stage.cluster.machines().forEach(SimMachine::cutPower);
+        promoteAt(end);
+        start();
+    }
+
+    /** Cuts the cluster off once its standby has all of it, and promotes that. The cluster goes its own way, and then fails back. */
+    void promoteAndFailBack() {
+        SimCluster old = stage.cluster;
+        long end = catchUp().status().end();
+        stage.note("the operator: promote the standby beside its primary, which ends at %d", end);
+        stage.world.network().partition(standby.machines(), old.machines());
+        stage.world.run(ofSeconds(1));
+        watch.ignoreUntilRewound(old);
+        promoteAt(end);
+        Weft stray = old.client("stray");
+        stray(stray, old);
+        heal();
+        stage.note("the operator: fail back");
+        stray.closeAsync();
+        old.awaitStatus(
+                "it has heard of the promotion",
+                report -> report.pairing() != null && report.pairing().role() == Role.SUPERSEDED);
+        stage.world.run(ofSeconds(1));
+        Supervisor.failBack(old, old.client("restorer"));
+        disturb();
+    }
+
+    /** The standby, which has failed back, becomes the primary. Its own limits on the log would be a reason to refuse. */
+    void switchForGood() {
+        Weft weft = catchUp().client("switcher");
+        standby.await(weft.admin().changeSettings(Map.of(Policy.TIME, "unlimited", Policy.BYTES, "unlimited")));
+        stage.note("the operator: switch to %s", standby.addresses());
+        standby.await(weft.admin().standby().switchOver(ofSeconds(50), waiting -> {}));
+        weft.closeAsync();
+        swap();
+    }
+
+    /** The ledger knows nothing of this, so an audit fails if any of it is left. */
+    private void stray(Weft weft, SimCluster old) {
+        Publisher publisher = old.await(weft.publisher().openAsync());
+        for (int left = stage.random.nextInt(200); left > 0; left--) {
+            String topic = stage.pick(TopicOperator.NAMES);
+            switch (stage.random.nextInt(40)) {
+                case 0 -> weft.admin().status().thenCompose(report -> weft.admin().trim(report.end()));
+                case 1 -> weft.admin().topics().delete(topic);
+                case 2 -> weft.admin().topics().setPartitions(topic, 9);
+                case 3 -> weft.admin().topics().set(topic, Map.of(Policy.TIME, "1s"));
+                default -> publisher.publish(topic, Writers.anyKey(stage).getBytes(UTF_8), new byte[2000]);
+            }
+            stage.world.run(stage.upTo(ofMillis(200)));
+        }
+    }
+
+    private void promoteAt(long end) {
         standby.await(standby.client("promoter").admin().standby().promote());
-        stage.moveTo(standby, http);
-        long ceiling = standby.awaitHealthy().end();
+        swap();
+        long ceiling = stage.cluster.awaitHealthy().end();
         stage.ledger.holes.replaceAll((first, last) -> last == end ? ceiling : last);
         stage.ledger.holes.put(end, ceiling);
-        start();
+    }
+
+    private void swap() {
+        SimCluster old = stage.cluster;
+        SimHttp oldHttp = stage.http;
+        stage.moveTo(standby, http);
+        spell++;
+        standby = old;
+        http = oldHttp;
     }
 
     /** Call it after anything that may have begun a history. */

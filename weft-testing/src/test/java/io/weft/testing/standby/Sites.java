@@ -5,6 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import io.weft.testing.kafka.SimFetching;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import org.apache.kafka.common.TopicPartition;
+import io.weft.client.ReaderBuilder;
+import io.weft.client.StandbyAdmin;
+import io.weft.client.Message;
 import io.weft.client.Internals;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
@@ -36,6 +44,7 @@ final class Sites {
     long fetchedAcross;
 
     private int clients;
+    private Predicate<SimNetwork.Frame> dropped = frame -> false;
 
     /** Nothing runs yet. The east is the primary. */
     Sites(SimCluster primary, int standbyFaults) {
@@ -44,7 +53,9 @@ final class Sites {
         world = east.world();
         Stream.of(east, west).forEach(cluster -> cluster.onEachRoot(root -> root.inspect(cuts::watch)));
         world.network().intercept(frame -> {
-            if (isWest(frame.from()) == isWest(frame.to())) {
+            if (dropped.test(frame)) {
+                return SimNetwork.Verdict.DROP;
+            } else if (isWest(frame.from()) == isWest(frame.to())) {
                 return SimNetwork.Verdict.DELIVER;
             }
             fetchedAcross += frame.type() == FrameType.BYTES ? frame.body().readableBytes() : 0;
@@ -73,6 +84,10 @@ final class Sites {
         return Internals.on(List.of(loop), cluster.addresses());
     }
 
+    void dropIf(Predicate<SimNetwork.Frame> test) {
+        dropped = test;
+    }
+
     void separate() {
         world.network().partition(east.machines(), west.machines());
     }
@@ -85,6 +100,26 @@ final class Sites {
                 report -> report.pairing() != null
                         && report.pairing().behindMs() >= 0
                         && report.pairing().behindMs() < (world.nowNs() - sinceNs) / 1_000_000);
+    }
+
+    /** The messages that an old primary would drop, by position. */
+    SortedMap<Long, String> readTail(SimCluster old) {
+        StandbyAdmin admin = client(old).admin().standby();
+        SortedMap<Long, String> tail = new TreeMap<>();
+        for (ReaderBuilder builder : old.await(admin.planFailback(true).thenCompose(admin::tail))) {
+            Reader reader = old.await(builder.openAsync());
+            for (int polls = 0; !reader.isFinished(); polls++) {
+                assertThat(polls).as("polls of the tail, at %d", reader.position()).isLessThan(6000);
+                reader.poll(Duration.ZERO).forEach(message -> assertThat(tail.put(message.position(), textOf(message))).isNull());
+                world.run(ofMillis(10));
+            }
+            reader.closeAsync();
+        }
+        return tail;
+    }
+
+    private static String textOf(Message message) {
+        return message.topic() + " " + new String(message.value(), ISO_8859_1);
     }
 
     void awaitRole(SimCluster cluster, Role role) {
@@ -109,12 +144,27 @@ final class Sites {
                     .isLessThan(6000);
             reader.poll(Duration.ZERO).stream()
                     .filter(message -> message.position() < end)
-                    .forEach(message -> read.put(
-                            message.position(), message.topic() + " " + new String(message.value(), ISO_8859_1)));
+                    .forEach(message -> read.put(message.position(), textOf(message)));
             world.run(ofMillis(10));
         }
         reader.closeAsync();
         return read;
+    }
+
+    /** Of the one partition that has the topic's records, as Kafka's consumers get them. */
+    static List<SimFetching.Seen> offsets(SimCluster cluster, String topic) {
+        SimFetching.Connection connection =
+                new SimFetching(cluster, 1).expectGaps().connect();
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<SimFetching.Seen> seen = new ArrayList<>();
+        for (int empty = 0; empty < 10; ) {
+            long offset = seen.isEmpty() ? 0 : seen.get(seen.size() - 1).offset() + 1;
+            List<SimFetching.Seen> next = cluster.await(connection.fetch(Map.of(partition, offset), 64 << 10, 100))
+                    .get(0)
+                    .records();
+            empty = seen.addAll(next) ? 0 : empty + 1;
+        }
+        return seen;
     }
 
     /** Publishes small messages whose values are numbered from {@code first}, and returns the last one's position. */

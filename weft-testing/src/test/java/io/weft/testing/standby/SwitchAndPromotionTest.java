@@ -292,7 +292,7 @@ class SwitchAndPromotionTest {
             }
         }
         SortedMap<Long, String> old = sites.readAll(sites.east);
-        List<SimFetching.Seen> oldOffsets = offsets(sites.east, "plain");
+        List<SimFetching.Seen> oldOffsets = Sites.offsets(sites.east, "plain");
         if (seed % 2 == 1) {
             sites.east.machines().forEach(SimMachine::cutPower);
         }
@@ -322,7 +322,7 @@ class SwitchAndPromotionTest {
                         sites.west.await(after.reader().group("billing").openAsync())))
                 .isEqualTo(now.tailMap(committed));
         assertThat(sites.west.await(after.admin().transactions().list())).isEmpty();
-        List<SimFetching.Seen> offsets = offsets(sites.west, "plain");
+        List<SimFetching.Seen> offsets = Sites.offsets(sites.west, "plain");
         assertThat(offsets.subList(0, offsets.size() - 2)).isEqualTo(oldOffsets.subList(0, offsets.size() - 2));
         assertThat(offsets.subList(offsets.size() - 2, offsets.size()))
                 .extracting(SimFetching.Seen::offset)
@@ -339,7 +339,7 @@ class SwitchAndPromotionTest {
                     .hasMessageContainingAll("only serves readers", "w1:7400");
             assertThatThrownBy(() -> sites.east.await(
                             sites.client(sites.east).admin().standby().planPromotion()))
-                    .hasMessageContaining("cannot fail back");
+                    .hasMessageContaining("run `weft admin failback`");
         }
     }
 
@@ -376,21 +376,5 @@ class SwitchAndPromotionTest {
     private static void switchTo(Sites sites, SimCluster standby) {
         Pairing now = standby.await(sites.client(standby).admin().standby().switchOver(ofSeconds(20), waiting -> {}));
         assertThat(now.role()).isEqualTo(Role.PRIMARY);
-    }
-
-    /** Of the one partition that has the topic's records, as Kafka's consumers get them. */
-    private static List<SimFetching.Seen> offsets(SimCluster cluster, String topic) {
-        SimFetching.Connection connection =
-                new SimFetching(cluster, 1).expectGaps().connect();
-        TopicPartition partition = new TopicPartition(topic, 0);
-        List<SimFetching.Seen> seen = new ArrayList<>();
-        for (int empty = 0; empty < 10; ) {
-            long offset = seen.isEmpty() ? 0 : seen.get(seen.size() - 1).offset() + 1;
-            List<SimFetching.Seen> next = cluster.await(connection.fetch(Map.of(partition, offset), 64 << 10, 100))
-                    .get(0)
-                    .records();
-            empty = seen.addAll(next) ? 0 : empty + 1;
-        }
-        return seen;
     }
 }

@@ -1,0 +1,57 @@
+package io.weft.core.standby;
+
+import io.weft.core.root.Leadership;
+import io.weft.client.context.Binding;
+import java.util.List;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Request;
+import java.util.stream.Stream;
+import io.weft.protocol.time.Times;
+import io.weft.client.context.ClientContext;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import io.weft.protocol.net.History;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import io.weft.protocol.net.PartnerLoop;
+import io.weft.core.host.Steps;
+/** A leader's connection to the other cluster of its pair. */
+final class PartnerLink {
+    private final Pair pair;
+    private final Loop loop;
+    private final List<String> configured;
+    private @Nullable ClientContext partner;
+
+    /** It is closed when the leadership ends. {@code configured} are tried besides the addresses that the pair knows. */
+    PartnerLink(Pair pair, Leadership leadership, List<String> configured) {
+        this.pair = pair;
+        this.loop = leadership.loop();
+        this.configured = configured;
+        leadership.onEnd(this::disconnect);
+    }
+
+    /** After a failure the next question goes to any address, since one of them may now be another cluster's. */
+    <R> CompletableFuture<R> ask(Request<R> request) {
+        if (partner == null) {
+            List<String> seeds = new ArrayList<>(Stream.concat(pair.partner().addresses().stream(), configured.stream())
+                    .distinct()
+                    .toList());
+            Collections.rotate(seeds, loop.random().nextInt(seeds.size()));
+            partner = new ClientContext(new PartnerLoop(loop), seeds, new Binding(History.NONE));
+        }
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        partner.ask(request, Times.LONG_CALL_NS, Times.RELAYED_CALL_NS, reply::complete, failure -> {
+            disconnect();
+            Steps.failing(reply).accept(failure);
+        });
+        return reply;
+    }
+
+    void disconnect() {
+        ClientContext open = partner;
+        partner = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+}
