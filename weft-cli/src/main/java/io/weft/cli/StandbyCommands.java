@@ -49,6 +49,10 @@ final class StandbyCommands {
         }
     }
 
+    private static void warn(PromotionPlan plan) {
+        plan.weaknesses().forEach(each -> System.err.println("THE LOG WILL SURVIVE LESS: " + Output.printable(each)));
+    }
+
     @Command(
             name = "switch",
             description = "Has a standby and its primary swap their roles, and loses nothing. Send it to the standby.")
@@ -63,6 +67,7 @@ final class StandbyCommands {
         @Override
         public Integer call() {
             try (Weft weft = server.connect()) {
+                warn(weft.admin().standby().planPromotion().join());
                 Pairing now =
                         weft.admin().standby().switchOver(PATIENCE, this::tell).join();
                 System.err.println(
@@ -122,6 +127,7 @@ final class StandbyCommands {
                     plan.reportedEnd(), plan.reportedEnd() - plan.end());
             System.out.printf(
                     "The log would go on at position %d. Open transactions would be aborted.%n", plan.ceiling());
+            warn(plan);
             if (plan.pairing().problem().isEmpty()
                     && plan.pairing().behindMs() < TimeUnit.NANOSECONDS.toMillis(Times.RELAYED_CALL_NS)) {
                 System.out.println("THE PRIMARY HAS JUST ANSWERED. If it runs, `weft admin switch` loses nothing.");

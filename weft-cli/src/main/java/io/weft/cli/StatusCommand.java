@@ -41,9 +41,10 @@ final class StatusCommand implements Callable<Integer> {
 
     /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
-            @JsonUnwrapped @JsonIgnoreProperties({"latest_incarnation", "pairing"})
+            @JsonUnwrapped @JsonIgnoreProperties({"latest_incarnation", "pairing", "holes"})
             Status.Report report,
 
+            long messages,
             long localStart,
             long archivedEnd,
             int survives,
@@ -79,6 +80,7 @@ final class StatusCommand implements Callable<Integer> {
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
             Output.json(new Shown(
                     report,
+                    report.rootLeader() == 0 ? -1 : report.messages(),
                     report.localStart(),
                     report.archive() == null ? 0 : report.archive().end(),
                     survival.map(Survival::failures).orElse(-1),
@@ -89,7 +91,7 @@ final class StatusCommand implements Callable<Integer> {
                     behind.orElse(null),
                     late.orElse(null),
                     StandbyCommands.Shown.of(report.pairing())));
-        } else {
+        } else if (report.rootLeader() != 0 || report.pairing() == null) {
             print(
                     report,
                     survival.map(Survival::warning).orElse(""),
@@ -102,7 +104,10 @@ final class StatusCommand implements Callable<Integer> {
                 LateGroup.print(late);
             }
         }
-        if (report.rootLeader() == 0) {
+        if (report.rootLeader() == 0 && report.pairing() != null) {
+            throw new IOException(Output.printable("this new standby has not begun, and waits for its primary at "
+                    + String.join(",", report.pairing().partner()) + ": " + report.pairing().problem()));
+        } else if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
                     + " last knew: " + report.waitingFor());
         }
@@ -165,7 +170,7 @@ final class StatusCommand implements Callable<Integer> {
         if (report.rootLeader() != 0) {
             System.out.printf(
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
-                    report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
+                    report.start(), report.end(), report.messages(), report.underReplicatedSegments());
             Survival.rackWarnings(report).forEach(System.out::println);
             report.startWaits().forEach(StatusCommand::print);
         }

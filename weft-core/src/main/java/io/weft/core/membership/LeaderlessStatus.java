@@ -1,5 +1,8 @@
 package io.weft.core.membership;
 
+import io.weft.core.context.ClusterSettings;
+import org.jspecify.annotations.Nullable;
+import io.weft.protocol.front.Pairing;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.Waiting;
@@ -51,6 +54,11 @@ final class LeaderlessStatus {
 
     /** If no voter is silent or waits, the fault may be with any of them, so all count as absent. */
     Status.Report of(List<String> asked, Map<String, Waiting> answers) {
+        for (Waiting said : answers.values()) {
+            if (said.reason().startsWith(Pairing.AWAITS_PRIMARY)) {
+                return report(said.reason(), voters.keySet(), answers(answers));
+            }
+        }
         Set<String> reasons = new LinkedHashSet<>(List.of("a leader of the root"));
         for (String voter : asked) {
             Waiting said = answers.get(voter);
@@ -66,7 +74,22 @@ final class LeaderlessStatus {
         return report(
                 String.join("; ", reasons),
                 absent.isEmpty() ? voters.keySet() : absent,
-                node -> answers.values().stream().anyMatch(said -> said.node() == node));
+                answers(answers));
+    }
+
+    private static IntPredicate answers(Map<String, Waiting> answers) {
+        return node -> answers.values().stream().anyMatch(said -> said.node() == node);
+    }
+
+    private @Nullable Pairing pairing(String waitingFor) {
+        return waitingFor.startsWith(Pairing.AWAITS_PRIMARY)
+                ? new Pairing(
+                        Pairing.Role.STARTING,
+                        settings.get(ClusterSettings.FOLLOW),
+                        0,
+                        -1,
+                        waitingFor.substring(Pairing.AWAITS_PRIMARY.length()))
+                : null;
     }
 
     private Status.Report report(String waitingFor, Collection<Integer> absent, IntPredicate isVoterUp) {
@@ -100,6 +123,7 @@ final class LeaderlessStatus {
                 false,
                 List.of(),
                 null,
+                pairing(waitingFor),
                 null);
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.context.RackRule;
 import io.weft.core.diagnosis.SlowStages;
@@ -121,6 +122,7 @@ final class StatusReporter {
         String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
         int copies = machine.faults() + 1;
         VoterReplacer seats = Objects.requireNonNull(voterReplacer.get());
+        long passed = PromotionHoles.in(view).positionsFrom(ArchiveBounds.logStart(view));
         return new Status.Report(
                 members.clusterId(),
                 node,
@@ -169,7 +171,8 @@ final class StatusReporter {
                 machine.parts().stream()
                         .flatMap(part -> Stream.ofNullable(part.pairing()))
                         .findAny()
-                        .orElse(null));
+                        .orElse(null),
+                passed == 0 ? null : new Status.Holes(passed));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.context.RackRule;
 import io.weft.core.catalog.MirroredSegments;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Setting;
@@ -17,10 +18,12 @@ import java.util.stream.IntStream;
  *
  * @param brokerBytes each broker's limit, the lowest first
  * @param limits the other settings that are about the log
+ * @param spansRacks whether it is meant to survive a rack's loss
+ * @param insistsOnRacks whether {@code racks.min} has it acknowledge nothing that would not
  */
 @Sized
-record Keeping(List<Long> brokerBytes, int copies, List<Limit> limits) {
-    static final Keeping NOTHING = new Keeping(List.of(), 1, List.of());
+record Keeping(List<Long> brokerBytes, int copies, List<Limit> limits, boolean spansRacks, boolean insistsOnRacks) {
+    static final Keeping NOTHING = new Keeping(List.of(), 1, List.of(), false, false);
 
     record Limit(String key, long value) {}
 
@@ -31,7 +34,25 @@ record Keeping(List<Long> brokerBytes, int copies, List<Limit> limits) {
                 .map(shared ->
                         new Limit(shared.key(), inForce.get(shared.setting()).longValue()))
                 .toList();
-        return new Keeping(segments.brokerLimits(), root.faults() + 1, limits);
+        int copies = root.faults() + 1;
+        return new Keeping(
+                segments.brokerLimits(),
+                copies,
+                limits,
+                RackRule.isWanted(root.view().members().values(), copies),
+                RackRule.isInsisted(root.view(), copies));
+    }
+
+    /** The failures that the primary survives and this standby would not, in words. */
+    List<String> weakerThan(Keeping primary) {
+        List<String> failures = new ArrayList<>();
+        if (copies < primary.copies) {
+            failures.add("the standby has f = " + (copies - 1) + ", and the primary has f = " + (primary.copies - 1));
+        }
+        if (primary.spansRacks && !spansRacks) {
+            failures.add("the primary survives the loss of a rack, and the standby does not");
+        }
+        return failures;
     }
 
     /** The keys of the settings by which this cluster may keep less than another. */

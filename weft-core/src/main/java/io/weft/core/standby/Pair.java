@@ -189,7 +189,8 @@ final class Pair {
                 loaded.primaryMs,
                 Math.max(root.end(), reportedEnd),
                 partner().ceiling(),
-                pairing);
+                pairing,
+                keeping().weakerThan(loaded.keeping));
     }
 
     Keeping keeping() {
@@ -220,6 +221,17 @@ final class Pair {
         };
         if (!why.isEmpty()) {
             throw new Refusal(Failure.Code.INVALID, why);
+        }
+    }
+
+    /** A promotion is not held to the primary's racks, since the only choice then is to have no log. */
+    void requireSwitchable() {
+        requireStandby();
+        if (loaded.keeping.insistsOnRacks() && !keeping().insistsOnRacks()) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    "the primary acknowledges nothing that a rack's loss would lose, and the standby would:"
+                            + " give the standby two racks and racks.min=2, or lower that setting on the primary");
         }
     }
 

@@ -139,7 +139,7 @@ public final class Standby implements RootPart {
 
     private Pairing onSwitch(SwitchRoles request) {
         if (pair.partner().switches() == request.switches()) {
-            pair.requireStandby();
+            pair.requireSwitchable();
             Optional.ofNullable(follower).ifPresent(CutFollower::wantSwitch);
         }
         return describe();
@@ -164,7 +164,7 @@ public final class Standby implements RootPart {
     public String waitingFor() {
         Partner partner = pair.partner();
         if (pair.mirror.awaitsPrimary()) {
-            return "its primary, as a new standby: " + describe().problem();
+            return Pairing.AWAITS_PRIMARY + describe().problem();
         } else if (partner.role() == Role.STARTING) {
             String problem = describe().problem();
             return "its first copy of the primary: "

@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
- * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for work that is
- * planned by position before they are read.
+ * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for the status,
+ * and for work that is planned by position before they are read.
  *
  * @param bounds the first position and the end of each of the latest holes, rising
  */
@@ -25,6 +25,15 @@ public record PromotionHoles(long[] bounds) {
         return new PromotionHoles(LongStream.concat(LongStream.of(bounds), LongStream.of(first, end))
                 .skip(bounds.length == 2 * MOST ? 2 : 0)
                 .toArray());
+    }
+
+    /** How many positions from this one on lie in holes. */
+    public long positionsFrom(long start) {
+        long positions = 0;
+        for (int i = 0; i < bounds.length; i += 2) {
+            positions += Math.max(0, bounds[i + 1] - Math.max(start, bounds[i]));
+        }
+        return positions;
     }
 
     /** The first position of the hole that has this one, or else this one. */

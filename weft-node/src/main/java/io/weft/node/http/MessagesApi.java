@@ -1,5 +1,6 @@
 package io.weft.node.http;
 
+import io.weft.core.context.ClusterSettings;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -98,6 +99,7 @@ public final class MessagesApi {
         HttpRequest request = exchange.request();
         String path = new QueryStringDecoder(request.uri()).rawPath();
         WebPages.refuse(request, exchange.tls() != null);
+        requireBegun();
         if (path.equals(PATH)) {
             requireMethod(exchange, "use POST to publish, and GET to read", HttpMethod.GET, HttpMethod.POST);
             return request.method().equals(HttpMethod.POST)
@@ -118,6 +120,15 @@ public final class MessagesApi {
             return members.commit(
                     caller, group, MemberReceipt.inBody(body), body.path("more").asBoolean());
         })::start;
+    }
+
+    /** Any other node waits until it has joined. A new standby joins only once it has reached its primary, and would refuse a change then. */
+    private void requireBegun() {
+        List<String> primary = host.settings().get(ClusterSettings.FOLLOW);
+        if (!primary.isEmpty() && !host.historyGate().history().isKnown()) {
+            throw Problem.UNAVAILABLE.because("this node is set to follow " + String.join(",", primary)
+                    + ", and has not joined its cluster yet: see `weft status`");
+        }
     }
 
     private Consumer<Principal> prepareName(Exchange exchange, String name) {

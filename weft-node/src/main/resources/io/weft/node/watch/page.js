@@ -174,7 +174,7 @@ function draw(overview, points) {
   else if (!healthy) showState('warn', 'degraded');
   else showState('good', 'healthy');
 
-  const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
+  const log = status.end < 0 ? '' : ` · ${(status.end - status.start - (status.holes?.positions ?? 0)).toLocaleString('en')} messages kept`;
   const weak = survives !== null && survives < status.faults ? `, but it survives only ${survives} now` : '';
   const lag = status.pairing?.behindMs >= 0 ? `, with the standby ${(status.pairing.behindMs / 1000).toFixed(1)} s behind` : '';
   const pair = status.pairing ? ` · ${status.pairing.role.toLowerCase()}${lag}` : '';

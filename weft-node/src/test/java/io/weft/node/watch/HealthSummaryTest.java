@@ -101,6 +101,7 @@ class HealthSummaryTest {
                 false,
                 List.of(),
                 null,
+                null,
                 null));
     }
 

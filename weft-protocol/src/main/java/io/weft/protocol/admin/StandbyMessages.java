@@ -41,9 +41,10 @@ public final class StandbyMessages {
      * @param wallMs when the primary's log ended there, by its clock
      * @param reportedEnd the furthest end that the standby's leader has heard of
      * @param ceiling where the log would go on
+     * @param weaknesses in which ways the standby survives less than its primary
      */
     @Sized
-    public record PromotionPlan(long end, long wallMs, long reportedEnd, long ceiling, Pairing pairing) {}
+    public record PromotionPlan(long end, long wallMs, long reportedEnd, long ceiling, Pairing pairing, List<String> weaknesses) {}
 
     /** Makes a standby a primary without its partner. {@code random} draws the new history. */
     @Since(FIRST_RELEASE)

@@ -15,6 +15,9 @@ import java.util.Locale;
  */
 @Sized
 public record Pairing(Role role, List<String> partner, long switches, long behindMs, String problem) {
+    /** How the leader of a new standby begins to say what it waits for, while it lets no node join. */
+    public static final String AWAITS_PRIMARY = "its primary, as a new standby: ";
+
     private static final String REFUSAL = "this cluster only serves readers: ";
 
     /** The ordinal is stored, and on the wire. */

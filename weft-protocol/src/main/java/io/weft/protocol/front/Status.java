@@ -30,6 +30,7 @@ public record Status() implements Request<Status.Report> {
      * @param warnings up to 64
      * @param faultsChange null unless f is being changed. Meanwhile {@code faults} is the lower of the two
      * @param pairing null unless the cluster is a standby, or has one
+     * @param holes null unless promotions have passed over positions of the log
      */
     public record Report(
             String clusterId,
@@ -55,7 +56,13 @@ public record Status() implements Request<Status.Report> {
             @Added boolean needsTwoRacks,
             @Added List<Warning> warnings,
             @Added @Nullable FaultsChange faultsChange,
-            @Added @Omitted @Nullable Pairing pairing) {
+            @Added @Omitted @Nullable Pairing pairing,
+            @Added @Omitted @Nullable Holes holes) {
+        /** How many positions from the start to the end have been given to messages. */
+        public long messages() {
+            return end - start - (holes == null ? 0 : holes.positions);
+        }
+
         /** The f by which copies are written. It is above {@code faults} while that is being raised. */
         public int wantedFaults() {
             return faultsChange == null ? faults : faultsChange.wanted;
@@ -112,9 +119,14 @@ public record Status() implements Request<Status.Report> {
                     needsTwoRacks,
                     warnings,
                     faultsChange,
-                    pairing);
+                    pairing,
+                    holes);
         }
     }
+
+    /** How many positions of the log promotions have passed over. */
+    @Sized
+    public record Holes(long positions) {}
 
     /** A change of f that is under way, and what is left of it, in words. */
     @Sized

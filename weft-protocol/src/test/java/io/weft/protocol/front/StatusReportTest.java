@@ -50,6 +50,7 @@ class StatusReportTest {
                 false,
                 List.of(),
                 null,
+                null,
                 null);
     }
 }

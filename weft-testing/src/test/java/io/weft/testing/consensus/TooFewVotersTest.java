@@ -87,6 +87,6 @@ class TooFewVotersTest {
                 .toList();
         return new Status.Report(
                 "test", 1, 2, 1, 0, 0, true, "", nodes, List.of(), 1, 0, List.of(), List.of(), null, List.of(), 0,
-                false, 0, List.of(), false, List.of(), null, null);
+                false, 0, List.of(), false, List.of(), null, null, null);
     }
 }

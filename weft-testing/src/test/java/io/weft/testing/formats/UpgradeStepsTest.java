@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.core.standby.CutWatch;
 import io.weft.client.Admin;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
@@ -65,6 +66,38 @@ class UpgradeStepsTest {
         cluster.start(2);
         cluster.awaitHealthy();
         StoredCluster.check(cluster);
+    }
+
+    @Test
+    void aStandbyWaitsForItsPrimarysUpgradeAndThenHasAllOfTheOldData() throws IOException {
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
+        SimCluster standby = cluster.standby("w", 1).init();
+        CutWatch cuts = new CutWatch();
+        Stream.of(cluster, standby).forEach(site -> site.onEachRoot(root -> root.inspect(cuts::watch)));
+        cluster.machines().forEach(machine -> machine.speakRelease(5));
+        cluster.ids().forEach(cluster::start);
+        standby.ids().forEach(standby::start);
+        for (int node : cluster.ids()) {
+            cluster.awaitHealthy();
+            standby.awaitStatus("it waits", report -> report.waitingFor().contains("older release"));
+            assertThat(cluster.status().pairing()).isNull();
+            cluster.stop(node);
+            cluster.machine(node).speakRelease(6);
+            cluster.start(node);
+        }
+        standby.awaitHealthy();
+        for (SimCluster site : List.of(standby, cluster)) {
+            for (int node : site.ids()) {
+                site.stop(node);
+                site.start(node);
+                site.awaitHealthy();
+            }
+        }
+        standby.await(standby.client("operator").admin().standby().switchOver(ofSeconds(30), waiting -> {}));
+        cluster.machines().forEach(SimMachine::cutPower);
+
+        assertThat(cuts.compared()).isPositive();
+        StoredCluster.check(standby);
     }
 
     /** Node 3 still runs release 0.5, and would stop at the command. */

@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.node.http.SimCall;
+import io.weft.protocol.front.Status;
+import io.weft.node.http.SimHttp;
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
@@ -186,6 +189,22 @@ class FollowingTest {
         assertThat(sites.east.status().pairing()).isNull();
         sites.west.awaitStatus(
                 "it says why", report -> report.waitingFor().contains("object store cannot have a standby"));
+    }
+
+    @Test
+    void aNewStandbyThatCannotReachItsPrimarySaysSoAtOnce() {
+        Sites sites = new Sites(11);
+        SimHttp http = new SimHttp(sites.west);
+        sites.west.init().ids().forEach(sites.west::start);
+        Status.Report report = sites.west.awaitStatus(
+                "it has tried", seen -> seen.pairing() != null && !seen.pairing().problem().isEmpty());
+        SimCall post = http.post(1, "/v1/messages?topic=t", "{\"value\":\"v\"}\n");
+        sites.world.run(ofSeconds(1));
+
+        assertThat(report.waitingFor()).startsWith("its primary");
+        assertThat(report.pairing().partner()).isEqualTo(sites.east.addresses());
+        assertThat(post.answer().toString()).contains("n1:7400");
+        assertThat(post.status()).isEqualTo(503);
     }
 
     @Test

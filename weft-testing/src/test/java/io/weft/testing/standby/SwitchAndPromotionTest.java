@@ -210,6 +210,37 @@ class SwitchAndPromotionTest {
         switchTo(sites, sites.west);
     }
 
+    @Test
+    void aStandbyInOneRackIsNotSwitchedToWhileThePrimaryInsistsOnTwoAndAPromotionSaysSo() {
+        Sites sites = new Sites(19);
+        sites.east.ids().forEach(node -> sites.east.set(node, "rack", "rack" + node));
+        change(sites.start(), sites.east, Map.of("racks.min", "2"));
+        Admin admin = sites.client(sites.west).admin();
+
+        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining("racks.min=2");
+        assertThat(sites.west.await(admin.standby().planPromotion()).weaknesses())
+                .containsExactly("the primary survives the loss of a rack, and the standby does not");
+        change(sites, sites.east, Map.of("racks.min", "1"));
+        switchTo(sites, sites.west);
+    }
+
+    @Test
+    void theStatusCountsNoPositionOfAHole() {
+        Sites sites = new Sites(20).start();
+        sites.publish(sites.east.await(sites.client(sites.east).publisher().openAsync()), "orders", 0, 5);
+        sites.awaitCaughtUp(sites.west);
+        sites.west.await(sites.client(sites.west).admin().standby().promote());
+        sites.west.awaitHealthy();
+        Weft weft = sites.client(sites.west);
+        long last = sites.publish(sites.west.await(weft.publisher().openAsync()), "orders", 5, 2);
+
+        assertThat(sites.west.status().messages()).isEqualTo(7);
+        sites.west.await(weft.admin().trim(3));
+        assertThat(sites.west.status().messages()).isEqualTo(4);
+        sites.west.await(weft.admin().trim(last));
+        assertThat(sites.west.status().messages()).isEqualTo(1);
+    }
+
     private static void change(Sites sites, SimCluster cluster, Map<String, String> settings) {
         cluster.await(sites.client(cluster).admin().changeSettings(settings));
         sites.awaitCaughtUp(sites.west);
