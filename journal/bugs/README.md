@@ -272,6 +272,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [groups-seek-to-snapshot-hides-later-loss](groups-seek-to-snapshot-hides-later-loss.md) | A seek to a snapshot after a `TrimmedException` skipped hidden messages beyond it |
 | [standby-takes-over-and-keeps-less](standby-takes-over-and-keeps-less.md) | A standby that kept less than its primary took over, and messages and offsets were deleted |
 | [standby-small-faults](standby-small-faults.md) | A standby's status miscounted or hid the cause, a POST hung, and racks were not compared |
+| [standby-name-resumes-past-a-loss](standby-name-resumes-past-a-loss.md) | After a switch, a name resumed past messages that a recovery had given up |
 | [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |
 | [held-up-archiver-shortens-tombstones](held-up-archiver-shortens-tombstones.md) | Tombstones go early if the archiver is held up between a cleaning and its commit |
 | [hidden-tombstone-dropped-untold](hidden-tombstone-dropped-untold.md) | A group that had got a moved key's value missed its hidden tombstone after a cleaning, and was not told |

@@ -1,39 +1,41 @@
 package io.weft.cli;
 
-import java.io.IOException;
-import io.weft.node.http.MessagePrinter;
-import java.nio.file.Files;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
+import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.StandbyAdmin;
+import io.weft.client.Weft;
+import io.weft.client.WeftException;
+import io.weft.node.http.MessagePrinter;
+import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Failure;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
-import io.weft.client.Weft;
-import java.util.Objects;
-import io.weft.client.WeftException;
-import picocli.CommandLine.Option;
-import io.weft.protocol.time.Times;
-import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
-import java.time.Duration;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.weft.local.command.Output;
-import io.weft.client.StandbyAdmin;
-import io.weft.protocol.wire.Failure;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import io.weft.local.command.ServerOptions;
-import picocli.CommandLine.Mixin;
-import java.util.concurrent.CompletionException;
-import io.weft.local.command.UsageException;
-import io.weft.client.Reader;
-import java.util.List;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** Nothing is dropped until the tail is whole and synced under its name. */
 @Command(
         name = "failback",
-        description = "Makes an old primary the standby of the cluster that was promoted, and copies only what it lacks."
-                + " Send it to the old primary. Without an option, it only prints the plan.")
+        description =
+                "Makes an old primary the standby of the cluster that was promoted, and copies only what it lacks."
+                        + " Send it to the old primary. Without an option, it only prints the plan.")
 final class FailbackCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions server = new ServerOptions();
@@ -41,7 +43,8 @@ final class FailbackCommand implements Callable<Integer> {
     @Option(
             names = "--tail",
             paramLabel = "FILE",
-            description = "Does it, after saving the messages that the promoted cluster did not get in this new file, as JSON lines.")
+            description =
+                    "Does it, after saving the messages that the promoted cluster did not get in this new file, as JSON lines.")
     private @Nullable Path tail;
 
     @Option(names = "--accept-data-loss", description = "Does it without saving those messages.")
@@ -59,7 +62,8 @@ final class FailbackCommand implements Callable<Integer> {
             FailbackPlan plan = admin.planFailback(tail != null).join();
             print(plan);
             if (tail != null) {
-                System.out.printf("Saved %,d messages in %s.%n", save(admin.tail(plan).join(), tail), tail);
+                System.out.printf(
+                        "Saved %,d messages in %s.%n", save(admin.tail(plan).join(), tail), tail);
             } else if (!accepts) {
                 System.err.println("Nothing has been dropped. To go ahead, add --tail FILE.");
                 return 0;
@@ -113,7 +117,8 @@ final class FailbackCommand implements Callable<Integer> {
 
     private static long copy(ReaderBuilder builder, MessagePrinter lines) {
         long messages = 0;
-        try (Reader reader = builder.stallTimeout(Duration.ofNanos(Times.CLIENT_TIMEOUT_NS)).open()) {
+        try (Reader reader =
+                builder.stallTimeout(Duration.ofNanos(Times.CLIENT_TIMEOUT_NS)).open()) {
             while (!reader.isFinished()) {
                 messages += reader.poll(Duration.ofNanos(Times.CALL_NS), message -> {
                     try {
@@ -137,7 +142,8 @@ final class FailbackCommand implements Callable<Integer> {
             if (!(e.getCause() instanceof WeftException failure) || failure.code() == Failure.Code.INVALID) {
                 throw e;
             }
-            System.err.println("The nodes no longer answer. Once they run, `weft status` must say that this cluster is a standby.");
+            System.err.println(
+                    "The nodes no longer answer. Once they run, `weft status` must say that this cluster is a standby.");
         }
     }
 }

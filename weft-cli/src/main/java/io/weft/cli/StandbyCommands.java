@@ -42,7 +42,8 @@ final class StandbyCommands {
                         "It has been promoted, and has yet to tell its old primary at " + other
                                 + ". If that is gone, run `weft admin detach`";
                     case SUPERSEDED ->
-                        "ITS STANDBY AT " + other + " HAS BEEN PROMOTED, so it only serves what it had then. See `weft admin failback`";
+                        "ITS STANDBY AT " + other
+                                + " HAS BEEN PROMOTED, so it only serves what it had then. See `weft admin failback`";
                 });
         if (!pairing.problem().isEmpty() && pairing.role() != Pairing.Role.PROMOTED) {
             System.out.println("THE STANDBY IS STUCK: " + Output.printable(pairing.problem()));

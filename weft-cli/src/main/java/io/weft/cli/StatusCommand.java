@@ -106,7 +106,8 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (report.rootLeader() == 0 && report.pairing() != null) {
             throw new IOException(Output.printable("this new standby has not begun, and waits for its primary at "
-                    + String.join(",", report.pairing().partner()) + ": " + report.pairing().problem()));
+                    + String.join(",", report.pairing().partner()) + ": "
+                    + report.pairing().problem()));
         } else if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
                     + " last knew: " + report.waitingFor());

@@ -1,12 +1,10 @@
 package io.weft.client;
 
-import io.weft.client.context.ClientContext;
-import io.weft.protocol.admin.StandbyMessages.FailBack;
-import java.util.stream.Stream;
-import java.util.List;
-import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
 import io.weft.client.context.BoundLoop;
+import io.weft.client.context.ClientContext;
 import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.FailBack;
+import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
 import io.weft.protocol.admin.StandbyMessages.PlanPromotion;
 import io.weft.protocol.admin.StandbyMessages.Promote;
 import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
@@ -16,8 +14,10 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Changes which cluster of a pair orders. Get it from {@link Admin#standby()}. It needs the admin right, and no call blocks. */
 public final class StandbyAdmin {
@@ -75,16 +75,23 @@ public final class StandbyAdmin {
      * keeps from before the log's start.
      */
     public CompletableFuture<List<ReaderBuilder>> tail(FailbackPlan plan) {
-        ReaderBuilder log = weft.reader().from(Math.max(plan.sharedEnd(), plan.start())).until(plan.end());
+        ReaderBuilder log =
+                weft.reader().from(Math.max(plan.sharedEnd(), plan.start())).until(plan.end());
         if (plan.start() <= plan.sharedEnd()) {
             return CompletableFuture.completedFuture(List.of(log));
         }
-        return weft.topicsAsync().thenCompose(admin.topics()::records).thenApply(topics -> Stream.concat(
-                        topics.stream()
-                                .filter(topic -> !topic.isDeleted() && topic.settings().outlivesLog())
-                                .map(topic -> weft.reader().topics(topic.name()).fromKept(plan.sharedEnd()).until(plan.start())),
-                        Stream.of(log))
-                .toList());
+        return weft.topicsAsync()
+                .thenCompose(admin.topics()::records)
+                .thenApply(topics -> Stream.concat(
+                                topics.stream()
+                                        .filter(topic -> !topic.isDeleted()
+                                                && topic.settings().outlivesLog())
+                                        .map(topic -> weft.reader()
+                                                .topics(topic.name())
+                                                .fromKept(plan.sharedEnd())
+                                                .until(plan.start())),
+                                Stream.of(log))
+                        .toList());
     }
 
     /**
@@ -105,9 +112,10 @@ public final class StandbyAdmin {
     }
 
     private CompletableFuture<FailbackPlan> poll(FailBack request) {
-        return weft.ask(request).thenCompose(state -> state.plan() != null
-                ? CompletableFuture.completedFuture(state.plan())
-                : admin.after(Times.FAST_TICK_NS).thenCompose(due -> poll(request)));
+        return weft.ask(request)
+                .thenCompose(state -> state.plan() != null
+                        ? CompletableFuture.completedFuture(state.plan())
+                        : admin.after(Times.FAST_TICK_NS).thenCompose(due -> poll(request)));
     }
 
     private CompletableFuture<Pairing> poll(long switches, long deadlineNs, Consumer<Pairing> onWaiting) {

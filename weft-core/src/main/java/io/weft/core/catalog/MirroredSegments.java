@@ -1,6 +1,5 @@
 package io.weft.core.catalog;
 
-import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -247,7 +247,11 @@ public final class MirroredSegments {
      */
     public void rewind(LongSet shared) {
         LongPredicate stays = id -> shared.contains(id)
-                && Objects.requireNonNull(closed.holders(id)).intStream().filter(copies::counts).count() > root.faults();
+                && Objects.requireNonNull(closed.holders(id))
+                                .intStream()
+                                .filter(copies::counts)
+                                .count()
+                        > root.faults();
         drop(LongStream.concat(
                         closedIds().filter(stays.negate()),
                         root.view().unclosedSegments().keySet().stream().mapToLong(id -> id))

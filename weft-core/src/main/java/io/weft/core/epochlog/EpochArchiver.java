@@ -1,13 +1,12 @@
 package io.weft.core.epochlog;
 
-import io.weft.core.history.Rewinds;
-import io.weft.protocol.wire.Request;
-import io.weft.core.epochlog.EpochMessages.StoreRewound;
 import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epochlog.EpochMessages.AddSpan;
 import io.weft.core.epochlog.EpochMessages.StoreBlock;
+import io.weft.core.epochlog.EpochMessages.StoreRewound;
 import io.weft.core.epochlog.EpochMessages.TrimEpochs;
+import io.weft.core.history.Rewinds;
 import io.weft.core.host.Host;
 import io.weft.core.root.Leadership;
 import io.weft.core.view.Shortage;
@@ -18,6 +17,7 @@ import io.weft.protocol.net.Sessions;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 
 /**

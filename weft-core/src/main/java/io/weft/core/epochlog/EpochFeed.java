@@ -1,17 +1,17 @@
 package io.weft.core.epochlog;
 
-import io.weft.core.history.Rewinds;
-import io.weft.core.view.ClusterView;
-import io.weft.core.epochlog.EpochMessages.FollowRewound;
-import java.util.function.Supplier;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epochlog.EpochMessages.FollowEpochs;
+import io.weft.core.epochlog.EpochMessages.FollowRewound;
 import io.weft.core.epochlog.EpochMessages.NewEpochs;
+import io.weft.core.history.Rewinds;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Pushes a window's epochs to the nodes that follow it. Nothing queues for a slow follower: it skips to the oldest epoch

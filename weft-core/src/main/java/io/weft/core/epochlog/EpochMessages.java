@@ -1,9 +1,9 @@
 package io.weft.core.epochlog;
 
-import io.weft.core.history.Rewinds;
-import io.weft.protocol.net.Session;
-import io.weft.core.view.ClusterView;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.history.Rewinds;
+import io.weft.core.view.ClusterView;
+import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;

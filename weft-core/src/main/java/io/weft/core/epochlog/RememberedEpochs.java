@@ -3,7 +3,6 @@ package io.weft.core.epochlog;
 import io.netty.buffer.Unpooled;
 import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Epoch;
-import io.weft.core.epochlog.EpochMessages.FollowEpochs;
 import io.weft.core.epochlog.EpochMessages.NewEpochs;
 import io.weft.core.host.Steps;
 import io.weft.core.view.Member;

@@ -2,7 +2,6 @@ package io.weft.core.epochlog;
 
 import io.weft.core.context.Cluster;
 import io.weft.core.epochlog.EpochMessages.AskDirectory;
-import io.weft.core.epochlog.EpochMessages.FollowEpochs;
 import io.weft.core.epochlog.EpochMessages.NewEpochs;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;

@@ -1,7 +1,8 @@
 package io.weft.core.history;
 
-import io.weft.protocol.wire.Tag;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.wire.Tag;
+
 /**
  * A fact of the view: how often the cluster has gone back to fail back to another. Epochs of one number differ between two counts, so a
  * process serves under one count only, and takes no epoch from a process or a voter that has another.

@@ -1,14 +1,13 @@
 package io.weft.core.membership;
 
 import io.weft.core.context.ClusterSettings;
-import org.jspecify.annotations.Nullable;
-import io.weft.protocol.front.Pairing;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Status;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The status when no leader answers. Scripts stop nodes on its word, so nothing that is unknown looks good in it. */
 final class LeaderlessStatus {
@@ -71,10 +71,7 @@ final class LeaderlessStatus {
         List<Integer> absent = voters.keySet().stream()
                 .filter(node -> !answers.containsValue(new Waiting(node, "")))
                 .toList();
-        return report(
-                String.join("; ", reasons),
-                absent.isEmpty() ? voters.keySet() : absent,
-                answers(answers));
+        return report(String.join("; ", reasons), absent.isEmpty() ? voters.keySet() : absent, answers(answers));
     }
 
     private static IntPredicate answers(Map<String, Waiting> answers) {

@@ -1,6 +1,5 @@
 package io.weft.core.membership;
 
-import io.weft.core.history.Rewinds;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.context.Agent;
 import io.weft.core.context.Cluster;
@@ -10,6 +9,7 @@ import io.weft.core.context.SettingsInForce;
 import io.weft.core.diagnosis.StageReporter;
 import io.weft.core.history.GrantedEnds;
 import io.weft.core.history.Lineage;
+import io.weft.core.history.Rewinds;
 import io.weft.core.history.Rollback;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;

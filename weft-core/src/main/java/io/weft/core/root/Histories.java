@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.history.Rewinds;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.history.Lineage;

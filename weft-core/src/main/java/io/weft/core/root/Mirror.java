@@ -1,20 +1,20 @@
 package io.weft.core.root;
 
-import java.util.Objects;
-import io.weft.core.history.NotedEpoch;
-import java.util.stream.IntStream;
-import io.weft.protocol.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.history.Lineage;
+import io.weft.core.history.NotedEpoch;
 import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

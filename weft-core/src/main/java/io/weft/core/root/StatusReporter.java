@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.context.RackRule;
 import io.weft.core.diagnosis.SlowStages;
@@ -10,6 +9,7 @@ import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.Member;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

@@ -1,9 +1,9 @@
 package io.weft.core.standby;
 
-import io.weft.core.view.ClusterView;
-import io.weft.core.history.LeaderTerms;
 import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.history.LeaderTerms;
 import io.weft.core.root.Mirror;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Sized;

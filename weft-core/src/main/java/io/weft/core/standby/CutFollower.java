@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.client.context.Binding;
-import io.weft.client.context.ClientContext;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.context.ClusterSettings;
 import io.weft.core.history.Lineage;
@@ -25,19 +23,14 @@ import io.weft.core.standby.PairCommands.LoadCut;
 import io.weft.core.view.Partner;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
-import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.PartnerLoop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -165,7 +158,8 @@ final class CutFollower {
                 behindMs(),
                 isClose && loop.nowNs() - handOverUntilNs < 0,
                 copier.takeRebuilt());
-        return link.ask(ask).exceptionallyCompose(thrown -> onRefused(ask, thrown))
+        return link.ask(ask)
+                .exceptionallyCompose(thrown -> onRefused(ask, thrown))
                 .thenCompose(this::readRest)
                 .thenCompose(cut -> {
                     reportedEnd = cut.counters().end();
@@ -230,5 +224,4 @@ final class CutFollower {
                 })
                 .thenApply(loaded -> new Done());
     }
-
 }

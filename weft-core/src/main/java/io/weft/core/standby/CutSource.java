@@ -1,12 +1,7 @@
 package io.weft.core.standby;
 
-import io.weft.core.standby.CutMessages.Rows;
-import io.weft.core.standby.CutMessages.Successor;
-import io.weft.core.standby.CutMessages.AskRows;
-import io.weft.core.standby.CutMessages.AskParting;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
-import io.weft.core.history.LeaderTerms;
 import io.weft.core.history.Lineage;
 import io.weft.core.history.Rollback;
 import io.weft.core.host.Host;
@@ -17,9 +12,13 @@ import io.weft.core.root.RootState;
 import io.weft.core.standby.CutMessages.AskCut;
 import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.AskParting;
+import io.weft.core.standby.CutMessages.AskRows;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.Growth;
 import io.weft.core.standby.CutMessages.ReadCut;
+import io.weft.core.standby.CutMessages.Rows;
+import io.weft.core.standby.CutMessages.Successor;
 import io.weft.core.standby.PairCommands.Confirm;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
@@ -195,8 +194,9 @@ final class CutSource {
         Role role = pair.partner().role();
         String obstacle = "";
         if (!parting.begun().equals(pair.history())) {
-            obstacle = "the new primary has begun another history since its promotion, and may have lost what this cluster has"
-                    + Failback.REMEDY;
+            obstacle =
+                    "the new primary has begun another history since its promotion, and may have lost what this cluster has"
+                            + Failback.REMEDY;
         } else if (role.isReadOnly()) {
             obstacle = "the promoted cluster only serves readers now: switch back to it, and detach its standby";
         } else if (role == Role.PRIMARY) {

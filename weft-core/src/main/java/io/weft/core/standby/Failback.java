@@ -2,35 +2,36 @@ package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Supplier;
-import io.weft.core.view.Member;
-import org.slf4j.LoggerFactory;
-import io.weft.core.standby.CutMessages.Supersede;
-import io.weft.protocol.admin.StandbyMessages.FailBack;
-import io.weft.core.root.Leadership;
-import io.weft.core.standby.CutMessages.Rows;
-import io.weft.protocol.front.Pairing.Role;
-import java.util.stream.Stream;
-import io.weft.protocol.wire.Done;
-import io.weft.core.standby.CutMessages.Successor;
 import io.weft.core.history.Rollback;
-import java.util.List;
-import io.weft.protocol.wire.Request;
-import io.weft.core.root.Refusal;
-import java.util.concurrent.CompletableFuture;
-import io.weft.protocol.wire.Failure;
-import org.slf4j.Logger;
-import io.weft.core.standby.CutMessages.AskRows;
-import io.weft.protocol.admin.StandbyMessages.FailbackState;
-import io.weft.core.standby.PairCommands.Rewind;
-import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
-import io.weft.core.standby.PairCommands.NoteShared;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.weft.core.host.Steps;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
 import io.weft.core.standby.CutMessages.AskParting;
-import java.util.concurrent.CompletionException;
+import io.weft.core.standby.CutMessages.AskRows;
+import io.weft.core.standby.CutMessages.Rows;
+import io.weft.core.standby.CutMessages.Successor;
+import io.weft.core.standby.CutMessages.Supersede;
+import io.weft.core.standby.PairCommands.NoteShared;
+import io.weft.core.standby.PairCommands.Rewind;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.protocol.admin.StandbyMessages.FailBack;
+import io.weft.protocol.admin.StandbyMessages.FailbackPlan;
+import io.weft.protocol.admin.StandbyMessages.FailbackState;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * What the root's leader of an old primary does to become the standby of the cluster that was promoted. It changes nothing but the role
  * until its last command, which drops all that the two do not share.
@@ -40,7 +41,8 @@ import io.weft.core.view.ClusterView;
  */
 final class Failback {
     static final int SEGMENTS_A_QUESTION = 8192;
-    static final String REMEDY = ". Read what it has, then empty its folders and start it with follow set to the new primary";
+    static final String REMEDY =
+            ". Read what it has, then empty its folders and start it with follow set to the new primary";
 
     private static final Logger LOG = LoggerFactory.getLogger(Failback.class);
 
@@ -103,7 +105,8 @@ final class Failback {
                 || Rollback.in(view) != null) {
             throw stopped("this cluster has been recovered or rolled back since its standby last copied it" + REMEDY);
         } else if (view.nextSegment() > parting.firstSegment()) {
-            throw stopped("this cluster has run for so long beside the new primary that their segments' ids meet" + REMEDY);
+            throw stopped(
+                    "this cluster has run for so long beside the new primary that their segments' ids meet" + REMEDY);
         }
         for (int voter : voters.get()) {
             Member member = view.members().get(voter);
@@ -120,9 +123,13 @@ final class Failback {
         long[] own = pair.segments.closedIds().toArray();
         List<Integer> firsts = Stream.iterate(0, first -> first <= own.length, first -> first + SEGMENTS_A_QUESTION)
                 .toList();
-        return Steps.forEach(leadership.loop(), firsts, first -> ask(new AskRows(
-                                Arrays.copyOfRange(own, first, Math.min(own.length, first + SEGMENTS_A_QUESTION))))
-                        .thenCompose(theirs -> leadership.commit(new NoteShared(first == 0, shared(theirs, next)))))
+        return Steps.forEach(
+                        leadership.loop(),
+                        firsts,
+                        first -> ask(new AskRows(Arrays.copyOfRange(
+                                        own, first, Math.min(own.length, first + SEGMENTS_A_QUESTION))))
+                                .thenCompose(
+                                        theirs -> leadership.commit(new NoteShared(first == 0, shared(theirs, next)))))
                 .thenCompose(noted -> {
                     LOG.info("The cluster fails back to {}, so every node will stop", next.addresses());
                     long random = leadership.loop().random().nextLong(1, Long.MAX_VALUE);
@@ -143,8 +150,9 @@ final class Failback {
 
     private <R> CompletableFuture<R> ask(Request<R> request) {
         return link.ask(request).exceptionally(thrown -> {
-            throw stopped("cannot fail back to " + String.join(",", pair.partner().addresses()) + ": "
-                    + Steps.cause(thrown).message());
+            throw stopped(
+                    "cannot fail back to " + String.join(",", pair.partner().addresses()) + ": "
+                            + Steps.cause(thrown).message());
         });
     }
 

@@ -1,7 +1,7 @@
 package io.weft.core.standby;
 
-import io.weft.core.context.RackRule;
 import io.weft.core.catalog.MirroredSegments;
+import io.weft.core.context.RackRule;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;

@@ -1,9 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.history.Rewinds;
-import io.weft.core.standby.PairCommands.Rewind;
-import io.weft.core.standby.PairCommands.NoteShared;
-import io.weft.core.shard.CountsSetBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,12 +9,14 @@ import io.weft.core.catalog.MirroredSegments;
 import io.weft.core.epochlog.EpochLog;
 import io.weft.core.epochlog.Substitutes;
 import io.weft.core.history.Lineage;
+import io.weft.core.history.Rewinds;
 import io.weft.core.history.UnconfirmedLoss;
 import io.weft.core.root.Mirror;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.LostCounts;
 import io.weft.core.standby.CutMessages.Supersede;
 import io.weft.core.standby.PairCommands.BeginFollowing;
@@ -26,6 +24,8 @@ import io.weft.core.standby.PairCommands.Confirm;
 import io.weft.core.standby.PairCommands.EndPair;
 import io.weft.core.standby.PairCommands.ExpectSegments;
 import io.weft.core.standby.PairCommands.LoadCut;
+import io.weft.core.standby.PairCommands.NoteShared;
+import io.weft.core.standby.PairCommands.Rewind;
 import io.weft.core.standby.PairCommands.SegmentsArrived;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.IndexPlan;
@@ -215,8 +215,7 @@ final class Pair {
             case DETACHED ->
                 "this standby has been detached, so its primary may have given out any position."
                         + " Empty its folders, and start it again with follow";
-            case SUPERSEDED ->
-                "this cluster's standby has been promoted: run `weft admin failback` here first";
+            case SUPERSEDED -> "this cluster's standby has been promoted: run `weft admin failback` here first";
             case ALONE, PRIMARY, PROMOTED -> "this cluster is no standby: give --server the standby's address";
         };
         if (!why.isEmpty()) {
@@ -384,7 +383,12 @@ final class Pair {
         long sharedEnd = root.end();
         mirror.branchAt(partner().ceiling(), command.random() & Long.MAX_VALUE);
         root.change(ViewChange.FactSet.of(new Parting(
-                partner().id(), left, history(), loaded.mark, sharedEnd, root.view().nextSegment())));
+                partner().id(),
+                left,
+                history(),
+                loaded.mark,
+                sharedEnd,
+                root.view().nextSegment())));
         return new Done();
     }
 

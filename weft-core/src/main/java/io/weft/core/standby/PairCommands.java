@@ -1,9 +1,9 @@
 package io.weft.core.standby;
 
-import io.weft.core.root.Mirror;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.MirroredSegments.Arrival;
 import io.weft.core.history.Lineage;
+import io.weft.core.root.Mirror;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;

@@ -1,8 +1,9 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.wire.Tag;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+
 /**
  * The view's fact about a cluster's latest promotion, by which its old primary can fail back.
  *

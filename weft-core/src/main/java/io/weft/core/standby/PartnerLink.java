@@ -1,20 +1,21 @@
 package io.weft.core.standby;
 
-import io.weft.core.root.Leadership;
 import io.weft.client.context.Binding;
-import java.util.List;
-import io.weft.protocol.net.Loop;
-import io.weft.protocol.wire.Request;
-import java.util.stream.Stream;
-import io.weft.protocol.time.Times;
 import io.weft.client.context.ClientContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import io.weft.protocol.net.History;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.weft.protocol.net.PartnerLoop;
 import io.weft.core.host.Steps;
+import io.weft.core.root.Leadership;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PartnerLoop;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** A leader's connection to the other cluster of its pair. */
 final class PartnerLink {
     private final Pair pair;

@@ -1,10 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.admin.StandbyMessages.FailBack;
-import java.util.Objects;
-import io.weft.core.standby.CutMessages.AskRows;
-import io.weft.protocol.admin.StandbyMessages.FailbackState;
-import io.weft.core.standby.CutMessages.AskParting;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -22,6 +17,8 @@ import io.weft.core.root.RootPart;
 import io.weft.core.standby.CutMessages.AskCut;
 import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.AskParting;
+import io.weft.core.standby.CutMessages.AskRows;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.OfPartner;
 import io.weft.core.standby.CutMessages.ReadCut;
@@ -29,6 +26,8 @@ import io.weft.core.standby.CutMessages.Supersede;
 import io.weft.core.view.Partner;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.admin.StandbyMessages.Detach;
+import io.weft.protocol.admin.StandbyMessages.FailBack;
+import io.weft.protocol.admin.StandbyMessages.FailbackState;
 import io.weft.protocol.admin.StandbyMessages.PlanPromotion;
 import io.weft.protocol.admin.StandbyMessages.Promote;
 import io.weft.protocol.admin.StandbyMessages.SwitchRoles;
@@ -41,6 +40,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.weft.node.http;
 
-import io.weft.core.context.ClusterSettings;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -8,6 +7,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.Node;
+import io.weft.core.context.ClusterSettings;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.memory.MemoryShare;

@@ -1,13 +1,13 @@
 package io.weft.protocol.admin;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an admin asks about a standby, of any node's {@code FRONT} service. */
 public final class StandbyMessages {
@@ -44,7 +44,8 @@ public final class StandbyMessages {
      * @param weaknesses in which ways the standby survives less than its primary
      */
     @Sized
-    public record PromotionPlan(long end, long wallMs, long reportedEnd, long ceiling, Pairing pairing, List<String> weaknesses) {}
+    public record PromotionPlan(
+            long end, long wallMs, long reportedEnd, long ceiling, Pairing pairing, List<String> weaknesses) {}
 
     /** Makes a standby a primary without its partner. {@code random} draws the new history. */
     @Since(FIRST_RELEASE)

@@ -5,13 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.core.standby.CutWatch;
 import io.weft.client.Admin;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Internals;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.core.standby.CutWatch;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.cluster.SimCluster;

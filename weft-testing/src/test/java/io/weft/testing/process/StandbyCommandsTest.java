@@ -95,7 +95,8 @@ class StandbyCommandsTest {
                     folder.resolve("both.pem"),
                     Files.readString(east.folder().resolve("ca.pem"))
                             + Files.readString(west.folder().resolve("ca.pem")));
-            String secure = "--tls-ca " + both + " --token-file " + east.folder().resolve("admin.token");
+            String secure =
+                    "--tls-ca " + both + " --token-file " + east.folder().resolve("admin.token");
             Cli atEast = Cli.at(east.servers());
             Cli atWest = Cli.at(west.servers());
             LocalStandby.prepareSwitch(east, west);
@@ -110,10 +111,19 @@ class StandbyCommandsTest {
             east.up();
 
             assertThat(atEast.run("admin failback", secure).expect(0).out()).contains("below position 1.", "ends at 2");
-            assertThat(atEast.run("admin failback --tail", both, secure).expect(2).err()).contains("never overwritten");
+            assertThat(atEast.run("admin failback --tail", both, secure)
+                            .expect(2)
+                            .err())
+                    .contains("never overwritten");
             Path tail = folder.resolve("tail.jsonl");
-            assertThat(atEast.run("admin failback --tail", tail, secure).expect(0).out()).contains("Saved 1 messages");
-            assertThat(Files.readAllLines(tail)).singleElement().asString().contains("\"position\":1,", "\"value\":\"lost\"");
+            assertThat(atEast.run("admin failback --tail", tail, secure)
+                            .expect(0)
+                            .out())
+                    .contains("Saved 1 messages");
+            assertThat(Files.readAllLines(tail))
+                    .singleElement()
+                    .asString()
+                    .contains("\"position\":1,", "\"value\":\"lost\"");
             assertThat(east.nodes()).noneMatch(LocalNode::isRunning);
             east.up();
             atEast.run("admin switch", secure).expect(0);

@@ -2,11 +2,11 @@ package io.weft.testing.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.history.Rewinds;
 import io.weft.core.archive.ArchiveCover;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.FileEntry;
 import io.weft.core.context.RackRule;
+import io.weft.core.history.Rewinds;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.standby.CutWatch;

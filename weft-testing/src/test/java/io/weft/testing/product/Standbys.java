@@ -2,13 +2,11 @@ package io.weft.testing.product;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
-
-import io.weft.testing.standby.Supervisor;
-import io.weft.client.Publisher;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.core.history.Lineage;
 import io.weft.node.http.SimHttp;
@@ -16,6 +14,7 @@ import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.standby.Supervisor;
 import java.util.List;
 import java.util.Map;
 
@@ -165,7 +164,8 @@ final class Standbys {
         for (int left = stage.random.nextInt(200); left > 0; left--) {
             String topic = stage.pick(TopicOperator.NAMES);
             switch (stage.random.nextInt(40)) {
-                case 0 -> weft.admin().status().thenCompose(report -> weft.admin().trim(report.end()));
+                case 0 ->
+                    weft.admin().status().thenCompose(report -> weft.admin().trim(report.end()));
                 case 1 -> weft.admin().topics().delete(topic);
                 case 2 -> weft.admin().topics().setPartitions(topic, 9);
                 case 3 -> weft.admin().topics().set(topic, Map.of(Policy.TIME, "1s"));

@@ -98,6 +98,24 @@ class RecoveredNamesTest {
     }
 
     @Test
+    void norDoesItOnAStandbyThatHasTakenOverSince() {
+        SimCluster cluster = LossRecoveryTest.cluster(1).start();
+        Site site = new Site(cluster);
+        cluster.await(openKey(site).publish("t", new byte[1]));
+        LossRecoveryTest.BROKERS.forEach(node -> cluster.machine(node).kill());
+        LossRecoveryTest.BROKERS.forEach(node -> site.disk(node).wipe());
+        LossRecoveryTest.BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(5));
+        LossRecoveryTest.recover(cluster);
+        cluster.awaitHealthy();
+
+        SimCluster standby = cluster.standby("w", 1).start();
+        standby.await(standby.client("operator").admin().standby().switchOver(ofSeconds(30), waiting -> {}));
+
+        assertThat(openKey(new Site(standby)).orderedBefore()).isZero();
+    }
+
+    @Test
     void aSecondRecoveryLetsNoNameRepeatUntold() throws IOException {
         SimCluster cluster = new SimCluster(1, 1).start();
         Site site = new Site(cluster);

@@ -5,23 +5,24 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.testing.cluster.SimLoad;
-import io.weft.testing.cluster.RandomFaults;
-import io.weft.testing.sim.SimWorld;
 import io.weft.client.Publisher;
-import java.util.Map;
 import io.weft.client.Weft;
-import java.util.stream.Stream;
-import io.weft.testing.cluster.Simulation;
-import java.util.SplittableRandom;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import io.weft.testing.cluster.SimCluster;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.testing.cluster.RandomFaults;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.cluster.Simulation;
+import io.weft.testing.sim.SimWorld;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
 /**
  * One seed's run in which two clusters of a random shape are cut off from each other, the standby is promoted, and both go on. The old
  * primary fails back amid random faults at both, and is then switched back. All that happens twice.
@@ -43,7 +44,8 @@ public final class FailbackSimulation {
         faults = Stream.of(sites.east, sites.west)
                 .map(cluster -> new RandomFaults(cluster, load, () -> 0, false))
                 .toList();
-        Stream.of(sites.east, sites.west).forEach(cluster -> cluster.ids().forEach(id -> Supervisor.watch(cluster, id)));
+        Stream.of(sites.east, sites.west)
+                .forEach(cluster -> cluster.ids().forEach(id -> Supervisor.watch(cluster, id)));
     }
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
@@ -68,7 +70,8 @@ public final class FailbackSimulation {
             write(old);
             maybeTrim(old);
         }
-        long sharedEnd = next.await(sites.client(next).admin().standby().planPromotion()).end();
+        long sharedEnd =
+                next.await(sites.client(next).admin().standby().planPromotion()).end();
         next.await(sites.client(next).admin().standby().promote());
         next.awaitHealthy();
         for (int left = random.nextInt(3); left > 0; left--) {

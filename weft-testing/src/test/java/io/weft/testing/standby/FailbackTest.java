@@ -6,32 +6,33 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import io.weft.testing.sim.SimDisk;
-import java.util.ArrayList;
-import java.io.IOException;
-import io.weft.core.store.StoredCopies;
-import java.util.TreeSet;
-import io.weft.protocol.net.Service;
-import io.weft.client.StandbyAdmin;
-import java.util.Map;
-import io.weft.testing.cluster.SimCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.weft.core.view.Partner;
-import java.util.SortedMap;
-import io.weft.testing.kafka.SimFetching;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.weft.protocol.net.Principal.Right;
 import io.weft.client.Publisher;
-import io.weft.protocol.front.Pairing.Role;
-import io.weft.client.Weft;
-import org.junit.jupiter.api.Test;
-import io.weft.client.Transaction;
 import io.weft.client.Reader;
-import java.util.Collection;
+import io.weft.client.StandbyAdmin;
+import io.weft.client.Transaction;
+import io.weft.client.Weft;
+import io.weft.core.store.StoredCopies;
+import io.weft.core.view.Partner;
+import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.net.Service;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimFetching;
+import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The east is the old primary, and the west is promoted. */
 class FailbackTest {
     private static final int BULK = 100;
@@ -84,10 +85,14 @@ class FailbackTest {
         Weft back = sites.client(east);
         assertThat(sites.readAll(east)).containsKey(0L).isEqualTo(expected);
         assertThat(Sites.offsets(east, "orders")).hasSize(22).isEqualTo(offsets);
-        assertThat(east.await(back.publisher().name("till").openAsync()).orderedBefore()).isEqualTo(28);
-        assertThat(east.await(back.groups().describeAsync("billing")).position()).hasValue(committed);
-        assertThatThrownBy(() -> east.await(back.groups().describeAsync("audit"))).hasMessageContaining("audit");
-        assertThat(east.await(back.admin().topics().describe("fresh")).partitions()).isEqualTo(2);
+        assertThat(east.await(back.publisher().name("till").openAsync()).orderedBefore())
+                .isEqualTo(28);
+        assertThat(east.await(back.groups().describeAsync("billing")).position())
+                .hasValue(committed);
+        assertThatThrownBy(() -> east.await(back.groups().describeAsync("audit")))
+                .hasMessageContaining("audit");
+        assertThat(east.await(back.admin().topics().describe("fresh")).partitions())
+                .isEqualTo(2);
         assertThat(readTopic("doomed")).hasSize(5);
         assertThat(readTopic("prices")).containsExactly("prices 0");
     }
@@ -203,7 +208,8 @@ class FailbackTest {
         sites.world.runUntil(
                 "the west has handed over",
                 ofSeconds(10),
-                () -> west.ids().stream().anyMatch(id -> Partner.isReadOnly(west.node(id).view())));
+                () -> west.ids().stream()
+                        .anyMatch(id -> Partner.isReadOnly(west.node(id).view())));
         sites.separate();
         sites.world.run(ofSeconds(2));
         assertThat(east.status().pairing().role()).isEqualTo(Role.STANDBY);
@@ -245,13 +251,15 @@ class FailbackTest {
         part();
         SimCluster damaged = ofTheOld ? east : west;
         damaged.machines().forEach(SimMachine::kill);
-        List<Long> ids = new ArrayList<>(new TreeSet<>(StoredCopies.on(damaged.machine(1).disk()).keySet()));
+        List<Long> ids = new ArrayList<>(
+                new TreeSet<>(StoredCopies.on(damaged.machine(1).disk()).keySet()));
         for (SimMachine machine : damaged.machines()) {
             StoredCopies.lose(machine.disk(), ids.subList(ids.size() / 2, ids.size() / 2 + 3));
         }
         damaged.ids().forEach(damaged::start);
         sites.world.run(ofSeconds(5));
-        damaged.await(damaged.await(sites.client(damaged).admin().planRecovery(work -> {})).accept());
+        damaged.await(damaged.await(sites.client(damaged).admin().planRecovery(work -> {}))
+                .accept());
         meet();
 
         assertRefused(east, ofTheOld ? "has been recovered" : "has begun another history");
@@ -323,7 +331,9 @@ class FailbackTest {
     }
 
     private void assertRefused(SimCluster cluster, String why) {
-        assertThatThrownBy(() -> cluster.await(sites.client(cluster).admin().standby().failBack())).hasMessageContaining(why);
+        assertThatThrownBy(() ->
+                        cluster.await(sites.client(cluster).admin().standby().failBack()))
+                .hasMessageContaining(why);
     }
 
     private Collection<String> readTopic(String topic) {

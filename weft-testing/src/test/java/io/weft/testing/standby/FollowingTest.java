@@ -5,13 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.node.http.SimCall;
-import io.weft.protocol.front.Status;
-import io.weft.node.http.SimHttp;
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.node.http.SimCall;
+import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
@@ -197,7 +197,8 @@ class FollowingTest {
         SimHttp http = new SimHttp(sites.west);
         sites.west.init().ids().forEach(sites.west::start);
         Status.Report report = sites.west.awaitStatus(
-                "it has tried", seen -> seen.pairing() != null && !seen.pairing().problem().isEmpty());
+                "it has tried",
+                seen -> seen.pairing() != null && !seen.pairing().problem().isEmpty());
         SimCall post = http.post(1, "/v1/messages?topic=t", "{\"value\":\"v\"}\n");
         sites.world.run(ofSeconds(1));
 

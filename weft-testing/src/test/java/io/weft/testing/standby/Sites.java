@@ -5,17 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import io.weft.testing.kafka.SimFetching;
-import java.util.function.Predicate;
-import java.util.ArrayList;
-import org.apache.kafka.common.TopicPartition;
-import io.weft.client.ReaderBuilder;
-import io.weft.client.StandbyAdmin;
-import io.weft.client.Message;
 import io.weft.client.Internals;
+import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
+import io.weft.client.StandbyAdmin;
 import io.weft.client.Weft;
 import io.weft.core.standby.CutWatch;
 import io.weft.protocol.front.Pairing.Role;
@@ -23,15 +18,20 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimFetching;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork;
 import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** Two simulated clusters 80 ms apart. Every cut that a voter loads is compared with its primary's state. */
 final class Sites {
@@ -109,8 +109,12 @@ final class Sites {
         for (ReaderBuilder builder : old.await(admin.planFailback(true).thenCompose(admin::tail))) {
             Reader reader = old.await(builder.openAsync());
             for (int polls = 0; !reader.isFinished(); polls++) {
-                assertThat(polls).as("polls of the tail, at %d", reader.position()).isLessThan(6000);
-                reader.poll(Duration.ZERO).forEach(message -> assertThat(tail.put(message.position(), textOf(message))).isNull());
+                assertThat(polls)
+                        .as("polls of the tail, at %d", reader.position())
+                        .isLessThan(6000);
+                reader.poll(Duration.ZERO)
+                        .forEach(message -> assertThat(tail.put(message.position(), textOf(message)))
+                                .isNull());
                 world.run(ofMillis(10));
             }
             reader.closeAsync();

@@ -3,10 +3,11 @@ package io.weft.testing.standby;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.testing.cluster.SimCluster;
 import io.weft.client.Weft;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
+
 /** Has a simulated cluster fail back, and starts each node that stops for that again, as systemd would. */
 public final class Supervisor {
     private static final String REASON = "failing back";
