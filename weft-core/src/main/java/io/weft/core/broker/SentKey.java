@@ -18,6 +18,11 @@ final class SentKey {
         sends++;
     }
 
+    /** A shard has sent one descriptor back that it had not taken, so that one leaves no doubt. */
+    void onNotTaken() {
+        sends--;
+    }
+
     boolean wasSentAgain() {
         return sends > 1;
     }

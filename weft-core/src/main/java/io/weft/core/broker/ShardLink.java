@@ -203,6 +203,9 @@ final class ShardLink implements Receiver {
                 throw new IllegalStateException("a shard's answer is not for the batch in its ring slot");
             }
             if (code == ShardOutcomes.NOT_NOW) {
+                if (slot.key != null && ShardOutcomes.value(body, at) == ShardOutcomes.NOT_TAKEN) {
+                    slot.key.onNotTaken();
+                }
                 deferred.add(slot.token);
                 retryLater();
             } else {

@@ -72,7 +72,7 @@ final class Conditions {
         KeyHash key = KeyHash.read(frame, next - KeyHash.BYTES);
         List<Waiting> queue = pending.get(key);
         if (known == null || !segments.isKnown(batch.segment) || (queue != null && waiting >= MOST_WAITING)) {
-            hints.add(batch, ShardOutcomes.NOT_NOW, 0);
+            hints.add(batch, ShardOutcomes.NOT_NOW, ShardOutcomes.NOT_TAKEN);
         } else if (queue != null) {
             brokers.retain(batch.broker);
             queue.add(new Waiting(batch.broker, ByteBufUtil.getBytes(frame, at, next - at)));
@@ -137,7 +137,7 @@ final class Conditions {
         resumed.read(batch.broker, bytes, 0);
         waiting--;
         if (stopped || slices.isFull()) {
-            hints.add(resumed, ShardOutcomes.NOT_NOW, 0);
+            hints.add(resumed, ShardOutcomes.NOT_NOW, ShardOutcomes.NOT_TAKEN);
         } else if (unchangedSince(resumed) < end) {
             conflicts.increment();
             slices.answer(resumed, Outcomes.CONFLICT, end - 1);

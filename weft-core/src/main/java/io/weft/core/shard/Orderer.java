@@ -99,7 +99,7 @@ final class Orderer {
             for (; at < end; at = Descriptors.next(frame, at)) {
                 descriptor.read(from, frame, at);
                 if (slices.isFull()) {
-                    hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
+                    hints.add(descriptor, ShardOutcomes.NOT_NOW, ShardOutcomes.NOT_TAKEN);
                 } else if (Descriptors.hasKey(frame, at)) {
                     conditions.decide(descriptor, frame, at);
                 } else {

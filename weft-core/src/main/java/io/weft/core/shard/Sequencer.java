@@ -163,7 +163,7 @@ public final class Sequencer<S extends ShardState.State<S>> implements ShardStat
                 at = shard.orderer.onDescriptors(from, frame, at);
             } else {
                 stray.read(from, frame, at);
-                strays.add(stray, ShardOutcomes.NOT_NOW, 0);
+                strays.add(stray, ShardOutcomes.NOT_NOW, ShardOutcomes.NOT_TAKEN);
                 at = Descriptors.next(frame, at);
             }
         }

@@ -19,6 +19,9 @@ public final class ShardOutcomes {
      */
     public static final byte NOT_NOW = -1;
 
+    /** For a conditional batch, the value of a {@link #NOT_NOW} that entered no slice. After any other, that slice may have committed. */
+    public static final long NOT_TAKEN = 1;
+
     /** {@link Outcomes#ORDERED} for a batch that had its position already. So only one broker counts it. */
     static final byte ORDERED_BEFORE = -2;
 

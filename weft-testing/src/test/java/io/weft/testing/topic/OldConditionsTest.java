@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.ConditionalBatch;
 import io.weft.client.Decision;
+import io.weft.client.LostException;
 import io.weft.client.Weft;
+import io.weft.core.shard.ShardOutcomes;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.Contender;
 import io.weft.testing.cluster.SimCluster;
@@ -68,6 +73,35 @@ class OldConditionsTest {
                 .toList();
 
         assertThat(calls.stream().map(cluster::await).distinct()).containsExactly("LostException");
+    }
+
+    @Test
+    void soIsOneThatANewOwnerPutsOffWhileItTakesOver() {
+        start(CONDITIONAL);
+        publishIf("key", 0, 1);
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        int owner = cluster.status().rootLeader() % 3 + 1;
+        List<Status.Shard> shards = cluster.status().shards();
+        AtomicInteger putOff = new AtomicInteger();
+        log.world.network().intercept(frame -> {
+            if (frame.type() == FrameType.ANSWERS
+                    && ShardOutcomes.code(frame.body(), frame.body().readerIndex()) == ShardOutcomes.NOT_NOW) {
+                putOff.incrementAndGet();
+            }
+            boolean loads = frame.service() == Service.FETCH || frame.service() == Service.ROOT;
+            return loads && frame.from() == cluster.machine(owner) ? Verdict.delay(ofMillis(100)) : Verdict.DELIVER;
+        });
+        shards.forEach(shard -> log.weft.admin().move(shard.id(), owner));
+        for (int i = 0; i < 200 && putOff.get() == 0; i++) {
+            call(log.weft, "key", 0, 1);
+            log.world.run(ofMillis(20));
+        }
+        assertThat(putOff).as("the new owner is taking over").hasPositiveValue();
+
+        CompletableFuture<Throwable> late = call(log.weft, "key", 0, 1).handle((decision, thrown) -> thrown);
+
+        assertThat(cluster.await(late)).isInstanceOf(LostException.class).hasMessageContaining("too old");
     }
 
     @Test
