@@ -299,6 +299,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [http-throttled-read-gets-no-429](http-throttled-read-gets-no-429.md) | A throttled GET got no answer, where 429 is promised after 30 s |
 | [http-throttled-user-blocks-others-reads](http-throttled-user-blocks-others-reads.md) | One throttled user's HTTP reads stopped every other user's reads on that node |
 | [http-too-old-condition-ends-unknown](http-too-old-condition-ends-unknown.md) | In a healthy cluster, conditions that were too old ended with an unknown outcome |
+| [put-off-condition-ends-unknown](put-off-condition-ends-unknown.md) | So did one that its shard had put off |
 | [kafka-acks-0-batch-of-many-records-vanishes](kafka-acks-0-batch-of-many-records-vanishes.md) | An `acks=0` batch of over 65,536 records vanishes |
 | [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
 | [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
