@@ -140,3 +140,7 @@ Each client now joins its members' pieces of a batch with `weft check --condense
 
 Written before the run. On 500 machines the lead changed twice a second for two minutes after a rack was lost. Is the planning of repairs what holds up the leader's thread, and does bounding it end that?
 The simulator takes a minute for each second of such a cluster, and counts no processor time. It needs 450 brokers, but not a machine for each, so eight share one. The leader is profiled before and after.
+
+## Tenth question
+
+Written before the run. Now that clients heed the silences that they have met, what does a lost zone stall? Does an overload leave unknown outcomes if the run waits for them? The same nine brokers as before.
