@@ -67,6 +67,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Does placement by capacity hold on separate machines?](eight-brokers.md) | It raises the peak to 94% of the links. The tail has another cause |
 | [What holds 48 brokers back?](forty-eight-brokers.md) | They carry 4 M a second. Packets, trips in series and starved machines set the tail |
 | [Does Kestrel's load hold with real reading?](kestrel-with-readers.md) | Up to half of the links, once whole crowds of readers stay at their heads |
+| [What do 500 machines do with this release?](five-hundred-machines.md) | They carry the load, but a lost rack costs seconds |
 | [Where does the time go at full size?](where-the-time-goes.md) | Into the brokers' packets. The tail is that of starved machines |
 | [Why did faults at the peak last longer on 48 real brokers?](stalls-at-the-peak.md) | Probably for readers that fetched their pushes again. A change of brokers now moves only their share, and a stalled lane closes its credit |
 | [Why did a starved client stay behind?](starved-client.md) | It added packets to its own full link: signs of life, new connections, fetches of late pushes and keepalives |

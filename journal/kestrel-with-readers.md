@@ -131,6 +131,8 @@ Readers' second in the first row fits [what the simulator showed](failover-phase
 Written before the run. Do 1,000 machines form within 60 s, does each broker carry 80% of what it does among 48, and does a lost rack or leader cost under 1 s?
 1,000 processes on one machine starve each other, and the simulator has no sockets or compilers. Brokers get one core each, which is the least that can be had. The 48 go first, on a cluster of their own, which also tries the scripts.
 
+[The answer](five-hundred-machines.md) is apart, with that to the ninth question.
+
 ## Eighth question
 
 Written before the run. Does Kestrel's full size hold its bounds in every minute of ten, with failures and a slow disk, now that crowds stay at their heads? The fourth question's run had two minutes and no slow disk.
@@ -144,3 +146,14 @@ The simulator takes a minute for each second of such a cluster, and counts no pr
 ## Tenth question
 
 Written before the run. Now that clients heed the silences that they have met, what does a lost zone stall? Does an overload leave unknown outcomes if the run waits for them? The same nine brokers as before.
+
+At f88c66faa, on links that allowed 0.9 to 1.0 M/s, with 300,000/s. One zone's servers were paused for good, and its clients went on. One client lost 28 to 53% of its processors, and is left out here. Its slowest ack took 2.8 s.
+
+| The lost zone | Slowest ack in each client of other zones, ms | Of that zone | Slowest delivery |
+| --- | --- | --- | --- |
+| Two voters, without the leader | 284 to 405 | 679 | 684 |
+| One voter | 325 to 419 | 647 to 733 | 770 |
+| Two voters, with the leader | 856 to 1,179 | 917 to 1,253 | 1,247 |
+
+Readers now wait no longer than publishers. The third zone's run also had a stall of 1.1 s later on. So the target of 600 ms holds only for other zones' clients, and only if the leader survives.
+Offered 1.3 times the links for 20 s, the brokers carried 77% of them, where the earlier run had 88%. Every message was acknowledged in the end, the slowest after nearly 30 s. No run had a violation.

@@ -21,6 +21,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [old-lone-voter-starts-own-root](old-lone-voter-starts-own-root.md) | After f was raised from 0, the old voter on a disk image from before starts a root of its own if no other node reaches it |
+| [lost-rack-stalls-450-brokers](lost-rack-stalls-450-brokers.md) | On 450 busy brokers, a lost rack stalls publishers for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
@@ -59,6 +60,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-late-beginning-hides-commit](kafka-late-beginning-hides-commit.md) | A held beginning had an abort confirmed after its commit |
 | [kafka-late-opening-fences-own-producer](kafka-late-opening-fences-own-producer.md) | A held `InitProducerId` fenced the producer that its repeat had opened |
 | [kafka-guards-close-without-answer](kafka-guards-close-without-answer.md) | A join after its group's deletion, and a commit after a listener's stall, lost their connections unanswered |
+| [lead-churns-on-450-brokers](lead-churns-on-450-brokers.md) | On 450 brokers, every new leader stalled as it began, and the lead never settled |
 | [reader-reconnects-without-pause](reader-reconnects-without-pause.md) | In an outage, one reader opened over 100 connections a second |
 | [groups-list-waits-for-each-group](groups-list-waits-for-each-group.md) | `weft groups list` took 47 s for 59,000 groups |
 | [elections-let-quick-broker-fill-its-disk](elections-let-quick-broker-fill-its-disk.md) | After an election, a broker that took more than its share could fill its disk far beyond `retention.bytes` |
