@@ -196,6 +196,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How many times does the code declare?](time-constants.md) | About 400. Those that many parts share have one home |
 | [Does release 0.4 keep its promises?](final-check-0.4.md) | Each promise with its check and verdict, every run, and what is not checked |
 | [Does release 0.5?](final-check-0.5.md) | Each check with its commit and verdict, every failure, and what the fixes cost |
+| [Does release 0.6?](final-check-0.6.md) | Each check with its commit and verdict, and every failure |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
 | [How are all features tested together?](product-simulation.md) | By one seeded simulation with operators' commands, and one rule for every reader |
 | [What became of the faults in the project's own records?](records.md) | A verdict on each of 82 |

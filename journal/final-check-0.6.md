@@ -1,0 +1,44 @@
+# Does release 0.6 keep its promises?
+
+## The reproductions of earlier bugs
+
+All 297 scripts ran on real processes. None found an acknowledged message lost, reordered or misread, and they led to [one small fix](bugs/put-off-condition-ends-unknown.md).
+
+| Scripts | Commit | Behave |
+| --- | --- | --- |
+| The 16 of 0.5's bugs | 62256c86 | 11 of 15 at first. The other four and that of Kubernetes behaved in a second run |
+| The same | 35bcb4da | All 16 |
+| The 161 of 0.4's bugs | 62256c86 | 150 |
+| The 120 of earlier bugs | 62256c86 | 110 |
+
+The machine had 32 cores and a load of about 135. To save time, the last two rows ran with only the JVM's first compiler and an archive of classes. All other runs had the shipped options. "Alone" means one script on four cores.
+
+### Those that did not behave in every run
+
+| Script | What happened | Afterwards |
+| --- | --- | --- |
+| `report-blocked-log-output-hangs-shard`, `report-drained-listener-keeps-its-producers`, `report-expired-node-keeps-kafka-partitions`, `scale-lost-zone-loses-acknowledged` | Not staged, with eight scripts on four cores: nodes did not start or join in time, or status gave no answer | Each behaved twice with more cores |
+| `http-too-old-condition-ends-unknown` | 178 and 369 of 5,000 calls ended as unknown on shared cores. With three copies of the script on four cores, 33 to 206 did on release 0.5, and 83 to 209 at 35bcb4da | It behaves alone, before and after the fix. **It still fails when starved,** since brokers replace connections to silent shards, and cannot know what those have ordered |
+| `stress-many-keys-make-compaction-quadratic` | After 90 s the files still had 23 times the live size, with 201 MB written | Alone it was done after 16 s and 209 MB, so it had been slow and not quadratic |
+| `stress-compressed-batch-crashes-http-node` | Not staged: no node ended, but the script counted no reader as done | It behaves alone, with 599,974 of 600,000 lines counted. An idle stream now sends a space, and the script does not count a line that begins with one |
+| `overload-short-stall-leaves-cluster-congested` | Not staged: the cluster fell short of the rate before the stall. It never caught up, and 1,856 messages were reported lost | Alone it had caught up 8 s after the stall, and lost none |
+| `store-damaged-old-copy-hides-repaired-one` | Not staged: the disk that it damages had no closed copy | A second run staged its case and behaved, as did release 0.5 |
+
+### Those that do not apply, or show open bugs
+
+Release 0.5 gave the same verdicts in the first three rows.
+
+| Scripts | Why | Tests of the same promise |
+| --- | --- | --- |
+| `groups-key-or-until-reader-told-falsely`, `groups-share-told-of-message-hidden-before`, `kafka-short-lived-producers-use-up-names` | They show [known issues](../docs/known-issues.md) | |
+| `bucket-recovery-never-deletes-old-objects` | An operator must first release those objects | `SharedBucketTest.objectsFromBeforeARecoveryGoOnceAnOperatorHasReleasedThem`, which asks less |
+| Nine of the earlier bugs | They already did not apply to 0.4. Eight are not staged. `kafka-trim-untold-many-partitions` reports its bug, since it takes an offset for a position | [All are still there](tests-asking-less.md#reproductions-that-no-longer-stage) |
+| `upgrade-forced-trim-kills-old-voters` | It needs nodes of 0.3, [which are refused](refusing-0.3-and-0.4.md). A copy that begins with 0.5 behaves | `UpgradeStepsTest.aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo` |
+| `upgrade-failed-trim-deletes-later` | Likewise. In a copy that begins with 0.5, the trim succeeds | `TrimOutcomeTest`, for trims that are refused |
+| `upgrade-retention-goes-on-under-old-leader` | Likewise. A copy that begins with 0.5 reports expired records as trimmed, and the consumer is told. Only an upgrade from 0.3 promised to hold trims back | `OldPeersTest`: no leader of 0.3 runs beside this release |
+
+One bug of 0.5 has a simulated probe and no script. Its three cases now fail before their trigger, since the group [never gets the replaced value](bugs/review-floor-past-value-drops-tombstone.md). That page names its test.
+
+### Seen on the way
+
+Conditions that are too old are refused slowly, eight reads by key at a time. In the simulator, with each message between voters delayed by 100 ms, 59 of 500 had ended after 50 s. That was not traced, nor compared with 0.5.
