@@ -73,6 +73,9 @@ final class Repairs {
     /** Those that have not had their turn in this round. */
     private final ArrayDeque<Need> round = new ArrayDeque<>();
 
+    /** Those of this round that have fewer copies than others in it. */
+    private final ArrayDeque<Need> urgent = new ArrayDeque<>();
+
     private long looksLeft;
     private Object standing = new Object();
     private Map<Integer, Member> members = Map.of();
@@ -206,12 +209,31 @@ final class Repairs {
         followStanding();
         boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
         if (round.isEmpty()) {
-            round.addAll(needs());
+            beginRound();
+        } else {
+            repeatUrgent();
         }
         int turns = round.size();
         give(several);
         looksLeft -= members.size() + turns;
         idleNs = isIdle() ? leadership.loop().nowNs() : idleNs;
+    }
+
+    private void beginRound() {
+        round.addAll(needs());
+        urgent.clear();
+        round.stream()
+                .takeWhile(need -> need.staying.size() < round.getLast().staying.size())
+                .forEach(urgent::add);
+    }
+
+    /** A turn gives one order, so last copies must not wait for a long round to come back. The others keep half of the tick. */
+    private void repeatUrgent() {
+        urgent.removeIf(need -> need.group.size() == 0);
+        for (long left = Math.min(urgent.size(), looksLeft / members.size() / 2); left > 0; left--) {
+            round.addFirst(urgent.element());
+            urgent.add(urgent.remove());
+        }
     }
 
     private boolean isIdle() {
