@@ -28,6 +28,9 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
+| [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
+| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 
 ## Limits, and other programs' behaviour
 
@@ -57,6 +60,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [last-copies-wait-for-repair-round](last-copies-wait-for-repair-round.md) | In a large cluster, segments with one copy left waited for all other repairs |
 | [kafka-late-beginning-hides-commit](kafka-late-beginning-hides-commit.md) | A held beginning had an abort confirmed after its commit |
 | [kafka-late-opening-fences-own-producer](kafka-late-opening-fences-own-producer.md) | A held `InitProducerId` fenced the producer that its repeat had opened |
 | [kafka-guards-close-without-answer](kafka-guards-close-without-answer.md) | A join after its group's deletion, and a commit after a listener's stall, lost their connections unanswered |
@@ -96,7 +100,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
 | [report-blocked-log-output-hangs-shard](report-blocked-log-output-hangs-shard.md) | A node whose log output is blocked takes shards and never serves them |
 | [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
-| [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
 | [fifth-kafka-tombstone-of-moved-key-dropped-untold](fifth-kafka-tombstone-of-moved-key-dropped-untold.md) | A reader can keep a moved key, untold, if its hidden tombstone names a partition and follows a newer value |
 | [model-notice-names-later-position](model-notice-names-later-position.md) | A reader below a compacted topic's floor passed a dropped tombstone untold |
 | [model-late-compaction-shows-hidden-tombstone](model-late-compaction-shows-hidden-tombstone.md) | A reader that began before its topic was compacted got a hidden tombstone |
@@ -130,7 +133,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [transaction-takes-foreign-reader](transaction-takes-foreign-reader.md) | A transaction with a reader of another client committed without its group |
 | [bad-transactional-id-hangs-librdkafka](bad-transactional-id-hangs-librdkafka.md) | librdkafka waited out its timeout on a bad transactional id |
 | [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
-| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [scale-lost-zone-loses-acknowledged](scale-lost-zone-loses-acknowledged.md) | After congestion, one zone held every copy, and status said that all was well |
 | [second-bookmark-in-files-excuses-tombstone-of-log-value](second-bookmark-in-files-excuses-tombstone-of-log-value.md) | A program that read on into the log, and then resumes from a bookmark in the archive, can miss a deletion untold |
 | [stress-emptied-compacted-topic-cannot-be-deleted](stress-emptied-compacted-topic-cannot-be-deleted.md) | `weft topics delete` never takes a topic that compaction has emptied |
@@ -339,7 +341,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, missed their tombstones untold |
 | [model-kafka-consumer-not-told-of-floor](model-kafka-consumer-not-told-of-floor.md) | The simulation wanted a consumer to be told of a hidden record that a recovery had given up since |
 | [model-recovery-forgets-forced-trim](model-recovery-forgets-forced-trim.md) | After a forced trim and a later recovery, a quiet partition's offsets fell, and Kafka's consumers missed records untold |
-| [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 | [model-second-loss-hides-behind-first](model-second-loss-hides-behind-first.md) | A reader that had accepted one recovery's loss was not told of a later one at lower positions |
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |
 | [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages |

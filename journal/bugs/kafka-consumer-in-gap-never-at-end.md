@@ -12,4 +12,6 @@
 | The same for librdkafka alone | That test would not see it, but the promise would be broken for that client all the same |
 | Answer "out of range" | The default reset asks for the latest offset, and skips any record that has come meanwhile |
 
+**Test.** `RenumberedOffsetsTest.afterARecoveryAConsumerBeyondTheLastRecordIsAtTheWatermark` is expected to fail.
+
 **What to do.** Stop when the position has reached or passed the latest offset.

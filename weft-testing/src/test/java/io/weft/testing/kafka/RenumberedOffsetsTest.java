@@ -26,6 +26,7 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest extends OnRenumberedLog {
@@ -276,6 +277,26 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         assertThat(fetch(9).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(consume(20)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
         assertThat(consume(30)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
+    }
+
+    /** librdkafka reports the end of a partition only when the watermark is its own offset. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/kafka-consumer-in-gap-never-at-end.md", withExceptions = AssertionError.class)
+    void afterARecoveryAConsumerBeyondTheLastRecordIsAtTheWatermark() throws IOException {
+        start();
+        create(Map.of());
+        DamagedArchive damaged = new DamagedArchive(log);
+        for (String topic : List.of("other", "t", "t")) {
+            log.publish(topic, 20);
+            damaged.restartWithout(List.of());
+            cluster.awaitHealthy();
+        }
+        damaged.lose(damaged.batchesOf(log.sent("t").get(30)));
+        recover();
+
+        SimFetching.Fetched fetched = fetch(40);
+        fetched.error().maybeThrow();
+        assertThat(fetched.watermark()).isEqualTo(40);
     }
 
     @Test

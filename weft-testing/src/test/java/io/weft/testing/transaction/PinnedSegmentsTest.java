@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an open transaction's segments and topics amid trims, repairs, deletions, restores and full disks. */
 class PinnedSegmentsTest {
@@ -94,12 +93,12 @@ class PinnedSegmentsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void oldBytesBesideALongTransactionDoNotCountAsNew(boolean trimsFirst) {
+    @CsvSource({"true, 100", "false, 100", "true, 150", "false, 150"})
+    void oldBytesBesideALongTransactionDoNotCountAsNew(boolean trimsFirst, int turns) {
         desk.cluster.set("retention.bytes", "512KiB");
         Transaction open = desk.start().stage(desk.transactor("t"), "first");
         long last = 0;
-        for (int turn = 0; turn < 150; turn++) {
+        for (int turn = 0; turn < turns; turn++) {
             last = desk.publishKilobytes(60);
             open.publish("plain", bytes("small"));
             desk.run(200);
@@ -117,7 +116,7 @@ class PinnedSegmentsTest {
         desk.run(10_000);
 
         assertThat(desk.cluster.status().start()).isBetween(last / 2, trimsFirst ? last : last - 100);
-        assertThat(Desk.texts(desk.log(recent))).startsWith("recent", "first").hasSize(452);
+        assertThat(Desk.texts(desk.log(recent))).startsWith("recent", "first").hasSize(302 + turns);
         desk.publishKilobytes(4_000);
         desk.run(10_000);
         assertThat(desk.withFiles(pinned)).isEmpty();
