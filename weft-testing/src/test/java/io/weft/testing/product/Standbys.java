@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.protocol.front.Status;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.core.history.Lineage;
@@ -68,7 +69,13 @@ final class Standbys {
 
     /** Only once it is whole, so that no more than f have lost anything. */
     private void loseCopies(SimMachine machine) {
-        if (standby.awaitStatus("it answers", report -> true).underReplicatedSegments() == 0) {
+        Status.Report now = standby.awaitStatus("it answers", report -> true);
+        if (now.underReplicatedSegments() == 0) {
+            if (!now.absentVoters().isEmpty()) {
+                standby.awaitStatus(
+                        "every voter has its log",
+                        report -> report.absentVoters().isEmpty() && report.underReplicatedSegments() == 0);
+            }
             machine.kill();
             machine.disk().wipe();
         }
