@@ -40,7 +40,7 @@ class Network(contextlib.ExitStack):
         super().__init__()
         self.round_trip_s = round_trip_s
 
-    def add_host(self, host: int, mbit: float) -> list[str]:
+    def add_host(self, host: int, mbit: float, hub: str = "hub") -> list[str]:
         """Returns the words that run a command there. A link of 0 has no limit."""
         holder = self.start("unshare", "--net", "sh", "-c", "echo; exec cat")
         inside = ["nsenter", "--target", str(holder), "--net"]
@@ -53,7 +53,7 @@ class Network(contextlib.ExitStack):
         bucket = f"root tbf rate {mbit}mbit burst 128kb latency {QUEUE}"
         limits = [([], f"tc qdisc add dev {near} {bucket}"), (inside, f"tc qdisc add dev {far} {bucket}")] if mbit else []
         for where, command in (([], f"ip link set {far} netns {holder}"),
-                               ([], f"ip link set {near} {mtu} master hub up"),
+                               ([], f"ip link set {near} {mtu} master {hub} up"),
                                (inside, "ip link set lo up"),
                                (inside, f"ip address add {address(host)}/24 dev {far}"),
                                (inside, f"ip link set {far} {mtu} up"),
@@ -72,17 +72,20 @@ class Network(contextlib.ExitStack):
 class ThinCluster(cluster.Cluster):
     """One node for each of options.links, which are in Mbit/s each way. Clients run beside the bridge, with no limit."""
 
+    hub = "hub"
+    hosts_before = 0
+
     def __init__(self, options: argparse.Namespace, folder: Path) -> None:
         super().__init__(options, folder)
         self.ids = range(1, len(options.links) + 1)
         self.server = ",".join(self.address(node) for node in self.ids)
-        self.kafka = ",".join(f"{address(node)}:{KAFKA_PORT}" for node in self.ids)
+        self.kafka = ",".join(f"{address(self.hosts_before + node)}:{KAFKA_PORT}" for node in self.ids)
         self.network = Network()
         self.namespaces: dict[int, list[str]] = {}
         self.running: dict[int, subprocess.Popen[bytes]] = {}
 
     def address(self, node: int) -> str:
-        return f"{address(node)}:{self.options.port}"
+        return f"{address(self.hosts_before + node)}:{self.options.port}"
 
     def up(self) -> None:
         self.home.mkdir()
@@ -91,7 +94,7 @@ class ThinCluster(cluster.Cluster):
                   "seeds=" + ",".join(map(self.address, voters)), f"kafka.port={KAFKA_PORT}",
                   f"retention.bytes={self.options.retention}", *self.options.set]
         for node, mbit in zip(self.ids, self.options.links):
-            self.namespaces[node] = self.network.add_host(node, mbit)
+            self.namespaces[node] = self.network.add_host(self.hosts_before + node, mbit, self.hub)
             own = [f"node.id={node}", f"listen={self.address(node)}", f"data.dir=data-{node}"]
             (self.home / f"node-{node}.conf").write_text("\n".join([*own, *shared, ""]))
         for init in [self.spawn("init", "--config", self.home / f"node-{node}.conf") for node in voters]:

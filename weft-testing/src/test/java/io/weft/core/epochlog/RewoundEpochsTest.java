@@ -3,27 +3,27 @@ package io.weft.core.epochlog;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.time.Times;
-import io.weft.protocol.net.Service;
-import java.util.concurrent.CompletableFuture;
-import io.weft.testing.cluster.SimCluster;
-import io.weft.protocol.wire.Request;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.wire.Failure;
-import io.weft.protocol.net.Session;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.weft.protocol.net.Endpoint;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import io.weft.protocol.net.Loop;
-import java.util.List;
-import java.util.Collections;
 import io.weft.core.epochlog.EpochMessages.FollowEpochs;
 import io.weft.core.epochlog.EpochMessages.FollowRewound;
 import io.weft.core.epochlog.EpochMessages.NewEpochs;
 import io.weft.core.epochlog.EpochMessages.StoreBlock;
 import io.weft.core.epochlog.EpochMessages.StoreRewound;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.testing.cluster.SimCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** This cluster stands for a node or a voter that has yet to hear that its cluster has failed back. */
 class RewoundEpochsTest {

@@ -6,12 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.protocol.front.Status;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.core.history.Lineage;
 import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
