@@ -30,6 +30,11 @@ The tail goes to a file, which is synced before anything is dropped. It has mess
   A voter that returns on an old disk still has the lost epochs in its root, and serves them before it has caught up. So requests for epochs name the count of rewinds. They are new messages, which a cluster that never failed back does not send.
 - **Gone is no longer final.** A segment that was dropped may be copied again under its id. A broker does not delete one that a repair has claimed since it asked for its fate.
 
+## Checks
+
+`simulate --failback` passed 70 seeds, with two failbacks in each. On real processes, 1 MB crossed for a log of 566 MB ([more](standby.md#real-processes)). The Spin model does not cover failing back.
+No simulation has yet had a stale voter serve its epochs, even with the count ignored, so `RewoundEpochsTest` asks for them directly. The race with a deletion was found by reading, and has no test of its own.
+
 ## What failed
 
 - With a voter down, the others stopped and then waited for it, as after any full stop. It is now refused.

@@ -46,7 +46,28 @@ A cut's bytes first cross and then spread, and the next cut waits for both. So o
 Fetching ahead overlaps the two stages. Several fetches of one segment at once would do that too, but only a cut knows where records begin.
 
 The aim was a p99 that rises by under a tenth. One of five runs misses it. There the links are the limit, and a primary's broker sends every byte twice instead of once.
-Only pacing the fetches could lower that, at the cost of lag. It has not been measured between real sites.
+Only pacing the fetches could lower that, at the cost of lag.
+
+## Real processes
+
+`bench/standby --link 100 --seconds 12 --repeats 2 --jvm=-Xmx1g`: three nodes at each site, f = 1, links of 100 Mbit/s, and a tap device that holds packets for 80 ms a round trip.
+All six nodes, the load and the wire shared four cores with other work, which kept them fully busy. The peak was 13,760 messages of 1 KiB a second, and 8,256 were offered. The runs did not alternate.
+
+| Aim | Measured | |
+| --- | --- | --- |
+| Within 2 s | 11.9 s behind at worst in a new standby's first run, and 6.2 s in its second | **Missed** |
+| Ack p99 rises by under a tenth | 176 and 101 ms alone, 165 and 114 ms with the standby | Lost in the noise |
+| Each byte crosses once | 1.03 with headers, in the second run. In the first it was 0.73, since the standby fell behind | Met |
+| It catches up after a minute's cut | After 97 s, of which the load ran for 60. The primary's longest stall was 260 ms | Slow |
+| A switch stalls publishers for under 5 s | Nothing was lost of 255,936. The longest stall was 155 ms, too short for a switch, which probably waited for the load to end. The script now says when that happens | Not shown |
+| Publishes within 30 s of a promotion | 4.3 s, with the start of two commands | Met |
+| Failing back copies little | 1 MB for a log of 566 MB | Met |
+
+Whether the cores, the thin links or TCP on a long wire with losses held the standby back was not found out. The simulator has no TCP. Run it on idle cores first.
+
+Two waits were not explained either. The failback took 54 s from its nodes' start, and logged once that no broker served a segment. In the simulator it takes 0.3 s from their joining.
+And in an earlier run, a standby that had been killed whole had not caught up on about 170 MB after 90 s, and logged that a node was busy with another copy.
+Its open segments are then made again in repair's steps, each of which waits for a round trip, so that is the first suspect.
 
 ## What failed
 
