@@ -56,9 +56,30 @@ In the first step of each run, the compilers still took two to three cores. The 
 
 **Wrong guess.** The copies looked like the largest cost from the code. Removing them saves about a sixth of the listeners' threads, and a fifteenth of the servers' time.
 
+## A second look, on a quiet host
+
+These are steps of 4 s after 22 s of priming, in this order. The cost is servers + clients, **without publishing**. The first two rates shared a cluster and had the checker, with no violation.
+
+| Messages/s | Step | Delivery p50 / p99, ms | Cost |
+| --- | --- | --- | --- |
+| 200,000 | As it is, twice | 9.5 / 28, 9.1 / 34 | 5.86 + 2.23, 5.65 + 2.19 |
+| | No shared questions | 9.3 / 29 | 5.79 + 2.29 |
+| | [Fetches at the tail start in rounds](alternatives/kafka-fetch-rounds.patch) | 9.0 / 32 | 5.44 + 2.14 |
+| | Rounds twice as far apart, each with one question, and with one for each fetch | 9.5 / 29, 10.4 / 61 | 5.13 + 2.11, 5.63 + 2.21 |
+| 300,000 | Those rounds with one question, as the first step at this rate | 463 / 2,060 | 5.18 + 2.41 |
+| | Those rounds with shared questions | 11.4 / 67 | 3.98 + 1.49 |
+| | As it is | 9.1 / 33 | 3.96 + 1.62 |
+| 400,000 | As it is, as the first step. It carried 384,000 | 213 / 2,220 | 4.40 + 2.02 |
+| | No shared questions, twice | 14.4 / 48, 15.9 / 64 | 3.33 + 1.69, 3.39 + 1.69 |
+| | As it is, after each of those | 14.0 / 48, 13.5 / 44 | 3.32 + 1.58, 3.33 + 1.57 |
+
+**Rounds lost.** They save up to a tenth at 200,000/s and nothing at 300,000, where they doubled the p99. The listeners' threads woke 13,100 times a second with them, and 13,900 without.
+**Shared questions stay.** They show nothing at 200,000/s. At 400,000 both pairs had a lower median and a cheaper client with them, by 3 to 15% and by 7%.
+A cluster that has run for a minute carries 400,000/s within 50 ms, but the first step at a higher rate fell two seconds behind both times.
+
 ## What stands in the way
 
 - Over half of the delivery's p99 is the acknowledgement's. Produce requests wait on the same threads as fetches.
 - Every fetch still needs a fresh end, so that no watermark is below an offset that its client has been told. That keeps the root at barriers: its threads take 1.0 to 1.3 cores at any rate.
 - Four threads did better than two at 300,000/s, in one run. The default is unchanged, since each thread gets a fixed part of the memory for requests and responses.
-- Not tried: holding a busy connection's fetch for a few ms. It would cut the number of fetches, and add as much to the median.
+- Gathering takes 2.9 cores at 400,000/s, in the loops that push, take pushes and scan, with 22,000 wake-ups a second. The listeners read as direct readers, so nothing there rests.
