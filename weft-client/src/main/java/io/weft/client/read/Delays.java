@@ -53,9 +53,12 @@ final class Delays {
         long probedNs;
         State state = State.IDLE;
 
-        /** Whether a pulse has come since it was last due for an echo, and whether any was late. */
+        /** When its last pulse came, unless there was none. */
+        long pulsedNs;
+
         boolean pulsed;
 
+        /** Whether any was late since it was last due for an echo. */
         boolean pulsedLate;
 
         void add(long sampleNs) {
@@ -120,6 +123,7 @@ final class Delays {
         Server server = servers.get(address);
         if (server != null) {
             server.pulsed = true;
+            server.pulsedNs = loop.nowNs();
             server.pulsedLate |= lateNs > MARGIN_NS;
         }
     }
@@ -130,8 +134,7 @@ final class Delays {
         if (server == null) {
             return false;
         }
-        boolean steady = server.pulsed && !server.pulsedLate;
-        server.pulsed = false;
+        boolean steady = server.pulsed && loop.nowNs() - server.pulsedNs < PERIOD_NS * 3 / 2 && !server.pulsedLate;
         server.pulsedLate = false;
         return steady && loop.nowNs() - server.probedNs < FRESH_NS - 2 * PERIOD_NS && !mayBeSlow(address);
     }

@@ -16,6 +16,9 @@ final class Pulses {
 
     private static final long MARGIN_NS = FeedMessages.HEARTBEAT_NS / 20;
 
+    /** With the timer that ends it, a reader gets one in each heartbeat or so. */
+    private static final long LEAST_PAUSE_NS = FeedMessages.HEARTBEAT_NS * 3 / 4;
+
     /** A loop that is stopped most of the time has few timers in a row on time. */
     private static final int PUNCTUAL_TIMERS = 4;
 
@@ -23,10 +26,12 @@ final class Pulses {
     private final BooleanSupplier hasGoodLink;
     private int punctual;
     private long round;
+    private long roundNs;
     private boolean timing;
 
     Pulses(Loop loop, BooleanSupplier hasGoodLink) {
         this.loop = loop;
+        this.roundNs = loop.nowNs();
         this.hasGoodLink = hasGoodLink;
     }
 
@@ -50,7 +55,10 @@ final class Pulses {
             timing = false;
             boolean isWell = loop.nowNs() - dueNs <= MARGIN_NS && hasGoodLink.getAsBoolean();
             punctual = isWell ? Math.min(PUNCTUAL_TIMERS, punctual + 1) : 0;
-            round++;
+            if (loop.nowNs() - roundNs >= LEAST_PAUSE_NS) {
+                roundNs = loop.nowNs();
+                round++;
+            }
         });
     }
 }
