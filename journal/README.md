@@ -165,6 +165,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are Kafka's producers held back under overload?](kafka-overload.md) | By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling |
 | [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans |
 | [What limits Kafka's clients at the peak?](kafka-peak.md) | Fetches that waited for the index, while their scans stood still |
+| [What else wakes a reader, and can it stop?](fewer-wake-ups-for-readers.md) | Echoes and commits, which now mostly ride with frames. The targets for cost are still missed |
 | [What do six groups of Kafka's consumers cost?](kafka-consumers.md) | Mostly the number of fetches. They share batches and questions, and the target is missed |
 | [How do Kafka's offsets become dense and exact?](dense-offsets.md) | The listener looks up one place in the topic index, and counts what it reads from there |
 | [Which slots does a member get?](ranges-of-slots.md) | As few move as before, in fewer ranges, and a join undoes the last leave |

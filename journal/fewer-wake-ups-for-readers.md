@@ -16,7 +16,7 @@ The last row is measured, and the others are from the code. A selected byte is a
 
 ## What each change gains
 
-Cost is CPU seconds for a delivered GB, as servers + clients, on 32 cores with JDK 25. These are single steps of 4 s in one cluster, in this order, with [switches](alternatives/read-switches.patch) and [their runner](alternatives/read-probe.patch), and without the checker of histories.
+Cost is CPU seconds for a delivered GB, as servers + clients, on 32 cores with JDK 25. These are single steps of 4 s in one cluster, in this order, with [switches](alternatives/read-switches.patch) for 403f5c97e and [their runner](alternatives/read-probe.patch), and without the checker of histories.
 **The code is still getting quicker for two minutes,** so compare neighbours, and the first row with the last.
 
 | Step | `members`: cost | Delivery p50 / p99, ms | `by-topic`, 200,000/s: cost | p50 / p99 |
