@@ -65,6 +65,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What fills a link among 1,000 brokers?](thousand-brokers.md) | Lanes list the topics, 16 nodes serve the index, and pushes have no limit of readers |
 | [How does the log come to use all its disks?](even-disks.md) | The leader steers a light load by each broker's share, and moves closed copies for the rest |
 | [Does placement by capacity hold on separate machines?](eight-brokers.md) | It raises the peak to 94% of the links. The tail has another cause |
+| [Why do full links carry only 85%?](full-in-one-direction.md) | Slow brokers filled outwards and quick ones inwards. Brokers now say which way they lean |
 | [What holds 48 brokers back?](forty-eight-brokers.md) | They carry 4 M a second. Packets, trips in series and starved machines set the tail |
 | [Does Kestrel's load hold with real reading?](kestrel-with-readers.md) | Up to half of the links, once whole crowds of readers stay at their heads |
 | [What do 500 machines do with this release?](five-hundred-machines.md) | They carry the load, but a lost rack costs seconds |

@@ -83,3 +83,9 @@ It saves a quarter of a start, and no stall that we could see, as the profile su
 | [Roles move on thin links that ordering fills](bugs/order-even-overload-moves-roles.md) | Open. Nodes there run on time, so the new patience does not apply. Every sender would have to bound its queue |
 | [Retention lags through constant restarts](bugs/retention-lags-through-constant-restarts.md), and [old conditions wait after a takeover](bugs/publishing/old-conditions-stall-after-takeover.md) | Open. Both need a standby that follows counts and keys, which was not built |
 | [Short Kafka jobs use up the names](bugs/kafka-short-lived-producers-use-up-names.md) | Open. It needs idle pairs on disk, which was not built |
+
+## The leader's turn in a rolling upgrade
+
+On [separate machines](kestrel-with-readers.md#sixth-question) it stalled three times: 240 ms as its four shards moved, 450 as the lead did, and 190 as the shards gathered again.
+`RollingRestartUnderLoadTest` takes the same steps within one release, and no ack waits over 40 ms. So no timer is to blame there. On the machines the election alone took 93 ms, and in another run a new leader took 121 ms to its first command.
+We take the rest for [code that has never run](cold-code.md), on nodes that have just been restarted. That was not traced, and **250 ms is still missed**.

@@ -150,4 +150,4 @@ Somebody other than its author read each change.
 | `LateCopiesTest` | The standby's three commands have their case in `SwitchAndPromotionTest` | Accepted |
 | Two tests that Kafka's transactions are refused | One now uses a bad id, and the other lost a line | Accepted |
 | The simulated Kafka listener | It sees that a producer has closed its connection. Seed 4 had a held `InitProducerId` fence its own producer | **Less strict,** since the close overtook the held request. So it is undone, and [the fence is fixed](bugs/kafka-late-opening-fences-own-producer.md) |
-| `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, [one as expected to fail](bugs/own-zone-slow-on-uneven-links.md) |
+| `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, and [one showed a fault](bugs/own-zone-slow-on-uneven-links.md) |

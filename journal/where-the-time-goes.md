@@ -87,3 +87,21 @@ The tail is the machines'. The last broker and the last client had lost a quarte
 | No kill: a running broker was declared dead, and joined again | 358 / 659 | 444 / 724 |
 
 The very slowest ack took 778 ms, at that false verdict. The slowest delivery took 1,651 ms, and 615 in a usual second. No disk was slowed.
+
+## A busy broker's frames
+
+Counted afterwards in the simulator, with eight brokers, six relays, 1,536 publishers with connections of their own, and acks that take 44 ms. A frame is one write, unless its turn has another for that connection. System calls were not counted.
+
+| Frames that a broker sends, for each batch | Before | After |
+| --- | --- | --- |
+| Copies, and their confirmations | 3.52 | 3.49 |
+| **Probes of replicas, and their answers** | **1.77** | **0.23** |
+| To publishers | 1.22 | 1.22 |
+| Pushes to relays | 0.97 | 0.97 |
+| Descriptors | 0.96 | 0.96 |
+| Pings and the root, which do not grow with the load | 0.93 | 0.95 |
+| All | 9.37 | 7.82 |
+
+A writer probed each replica, again and again, once it had owed a sync for 10 ms. At full size storing took 31, which would explain the 1,100 packets a second that brokers sent each other beyond the least.
+It now does so beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster. This has not been run on separate machines.
+The rest is near one frame for each batch and peer, so only fewer peers or a wait could cut it.

@@ -9,7 +9,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | Bug | What happened |
 | --- | --- |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
-| [own-zone-slow-on-uneven-links](own-zone-slow-on-uneven-links.md) | On uneven links, publishers with their own connections wait longer in zones |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
@@ -92,6 +91,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers lost ground on an idle cluster, and readers at the tail were held when a gap closed |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [new-preferred-broker-is-flooded](new-preferred-broker-is-flooded.md) | A broker that became preferred under a heavy load was sent everything for a moment |
+| [own-zone-slow-on-uneven-links](own-zone-slow-on-uneven-links.md) | On uneven links, publishers with their own connections waited longer in zones |
+| [writer-cut-off-from-some-sends-nothing](writer-cut-off-from-some-sends-nothing.md) | A busy writer that was cut off from some brokers sent nothing to the rest |
 | [readers-try-each-server-of-a-lost-zone](readers-try-each-server-of-a-lost-zone.md) | Readers waited for one server of a lost zone after another |
 | [held-batches-keep-congestion](held-batches-keep-congestion.md) | After a burst, a quiet publisher waited for seconds at one flooded broker |
 | [hand-over-asks-twice-on-a-choked-link](hand-over-asks-twice-on-a-choked-link.md) | A leader with a choked link needed two requests to hand over |

@@ -30,6 +30,6 @@ So a place that is passed over also goes on from the part that it last took. Tha
 | Before the turn | 25, 22, 21, 28 |
 | In the 3 s after it | 28, 23, **28**, 24 |
 
-**What is left.** Seed 3 is still over the test's bound of a quarter more, and a client that starts after the change has no limit.
+**What is left.** Seed 3 was still over the test's bound of a quarter more. Since [brokers say which way they lean](../full-in-one-direction.md), seeds 1 to 8 are within it, though seed 5 only just. A client that starts after the change has no limit.
 
 **Test.** `FlowControlTest.aBrokerThatBecomesPreferredIsNotFlooded`, and that `RecoveryTest`.

@@ -1,9 +1,11 @@
-# On uneven links, publishers with their own connections wait longer in zones
+# On uneven links, publishers with their own connections waited longer in zones
 
-**Open.** It costs only time.
+**Fixed.** It cost only time.
 
-**How it shows.** Nine simulated brokers in three zones have uneven links, which are half full in all. Publishers name their zone, and each has connections of its own. The ack p99 is 87 ms, where the test allows 60.
+**How it showed.** Nine simulated brokers in three zones have uneven links, which are half full in all. Publishers name their zone, and each has connections of its own. The ack p99 was 87 ms, where the test allows 60.
 
-**Cause.** Not traced. The slowest zone stores a copy of everything, so its links are far more than half full.
+**Cause.** The slowest zone stores a copy of everything, so its links are 90% full. One of its brokers was [full outwards, and the other two inwards](../full-in-one-direction.md).
 
-**Test.** `OwnZoneTest.alsoWithConnectionsOfThePublishersOwn`, which is expected to fail. The case passed when it was written. It then failed, and was changed to even links, which hid this. Both forms are kept now.
+**Fix.** Publishers are told of a queue on the way out as longer, and writers follow delays more gently. The test now has 35 ms. Other seconds at that load have 35 to 53, and up to 83 with shared connections, so the margin is thin.
+
+**Test.** `OwnZoneTest.alsoWithConnectionsOfThePublishersOwn`.

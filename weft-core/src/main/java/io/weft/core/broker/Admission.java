@@ -140,9 +140,10 @@ final class Admission {
         pool.close(client.credit);
     }
 
-    void onTick(long delayNs, long nowNs) {
-        pool.onTick(delayNs, writer.unqueuedNs(), nowNs);
-        writer.setSaturated(pool.isSaturated(nowNs));
+    void onTick(long delayNs, double linkSkew, long nowNs) {
+        pool.setLinkSkew(linkSkew);
+        pool.onTick(delayNs, writer.latency().unqueuedNs(), nowNs);
+        writer.latency().setSaturated(pool.isSaturated(nowNs));
         onRoom();
     }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.Drained;
 import io.weft.core.context.Cluster;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
@@ -62,6 +63,7 @@ final class BrokerLane {
     private final Admission admission;
     private final LaneDelay delay = new LaneDelay();
     private final LaneWeight laneWeight;
+    private final BackgroundBudget background;
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final BodyCheck bodies;
@@ -74,6 +76,7 @@ final class BrokerLane {
     private final IntConsumer countClient;
     private final Runnable tick = this::onTick;
     private boolean ticking;
+    private double linkSkew = 1;
     private long nextSampleNs = Long.MIN_VALUE;
     private Map<Integer, Member> members = Map.of();
     private int brokersDigest;
@@ -84,6 +87,7 @@ final class BrokerLane {
         this.bodies = bodies;
         this.countClient = sign -> choice.count(number, sign);
         this.loop = cluster.loop();
+        this.background = host.background();
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
@@ -373,8 +377,14 @@ final class BrokerLane {
         return !slot.client().isClosed() && loop.nowNs() - slot.admittedNs < Times.CLIENT_TIMEOUT_NS;
     }
 
+    /**
+     * A queue on the way out delays publishers and other writers as much as one on the way in. But it is the publishers who should leave the
+     * first, and the writers the second. So publishers are told of the queue times the skew.
+     */
     private void writeReportsHeader(ByteBuf frame, int residenceUs, long nowNs) {
-        int delayUs = BrokerOutcomes.micros(delay.currentNs(nowNs));
+        long delayNs = delay.currentNs(nowNs);
+        long queueNs = Math.max(0, delayNs - writer.latency().unqueuedNs());
+        int delayUs = BrokerOutcomes.micros(delayNs + (long) (queueNs * (linkSkew - 1)));
         BrokerOutcomes.writeHeader(
                 frame, ring.unitBytes(), brokersDigest, delayUs, residenceUs, laneWeight.weight(nowNs));
     }
@@ -402,7 +412,8 @@ final class BrokerLane {
         ticking = false;
         long nowNs = loop.nowNs();
         shards.onTick(nowNs);
-        admission.onTick(delay.currentNs(nowNs), nowNs);
+        linkSkew = writer.latency().linkSkew(background.publishedShare());
+        admission.onTick(delay.currentNs(nowNs), linkSkew, nowNs);
         if (ring.usedUnits() > 0 || shards.areAwaited() || !admission.pool.isAtRest()) {
             keepTicking();
         }

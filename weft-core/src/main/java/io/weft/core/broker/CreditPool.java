@@ -80,6 +80,7 @@ final class CreditPool {
     private double recentUnits;
     private long recentAtNs;
     private int peakUnits;
+    private double narrowing = 1;
     /** For how many ticks in a row there has been no room to spare. */
     private int fullTicks;
 
@@ -226,6 +227,14 @@ final class CreditPool {
 
     void onStored(long delayNs, int batchUnits) {
         size.onStored(delayNs, batchUnits);
+    }
+
+    /**
+     * Once clients wait everywhere, the pools decide who takes what. Equal ones would give a slow broker so many batches that its link
+     * fills outwards, and has no use for its way in.
+     */
+    void setLinkSkew(double skew) {
+        narrowing = skew > 1 && isSaturated(loop.nowNs()) ? skew * Math.sqrt(skew) : 1;
     }
 
     /** Some of the pool or of the ring may have come free. */
@@ -437,7 +446,7 @@ final class CreditPool {
 
     /** It stretches for a short backlog, which would otherwise spill to slower brokers. Nothing would clear a long one, so there the queue is kept short. */
     private int poolUnits() {
-        return (int) (size.units() * (queue.backlogUnits() < OVERCOMMIT * size.units() ? STRETCH : 1));
+        return (int) (size.units() / narrowing * (queue.backlogUnits() < OVERCOMMIT * size.units() ? STRETCH : 1));
     }
 
     private void notePeak() {

@@ -115,6 +115,11 @@ public final class BackgroundBudget {
         return nowNs < pressedUntilNs;
     }
 
+    /** What part of the batches that this node has lately stored it took from publishers itself. */
+    public synchronized double publishedShare() {
+        return publishedBytesPerS / Math.max(1, appendedBytesPerS);
+    }
+
     /** Whether readers that are behind take a good part of their floor, or more. */
     public synchronized boolean isPacingReaders() {
         Account readers = account(Work.CATCHING_UP);
@@ -272,6 +277,11 @@ public final class BackgroundBudget {
             return work == Work.SCRUB || usedBytesPerS < 1.5 * measure.floorBytesPerS();
         }
 
+        /** A loss fills the links that are left. Publishers then have them until repair has run out of patience. */
+        boolean givesWay() {
+            return work == Work.REPAIR && busyNs <= PATIENCE_NS && isPressed(paidNs);
+        }
+
         double urgentBytesPerS() {
             return work == Work.REPAIR && busyNs > PATIENCE_NS
                     ? Math.min(URGENT_BYTES_PER_S, LEAST_BYTES_PER_S * StrictMath.pow(2, (busyNs - PATIENCE_NS) / 1e9))
@@ -306,6 +316,7 @@ public final class BackgroundBudget {
             double next =
                     Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
+            bytesPerS = !quiet && givesWay() ? LEAST_BYTES_PER_S : bytesPerS;
             delayed = false;
             ofPeak = 0;
         }

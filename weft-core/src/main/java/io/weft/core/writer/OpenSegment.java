@@ -116,7 +116,7 @@ final class OpenSegment {
         return replica >= 0 && synced[replica] < timedEnd ? nowNs - timedSinceNs : 0;
     }
 
-    /** The weights of its replicas are slow to change. Its present delay counts too, which damps them. */
+    /** The weights of its replicas are slow to change. Its present delay counts too, which damps them. All writers see it late, so its square would make them swing. */
     double weight(long nowNs) {
         long delayNs = answers() < peers.length ? nowNs - timedSinceNs : 0;
         double weight = 1;
@@ -124,8 +124,7 @@ final class OpenSegment {
             delayNs = Math.max(delayNs, peer.health.delayNs());
             weight *= peer.health.weight();
         }
-        double dampedNs = delayNs + DelayEstimator.MARGIN_NS / 2.0;
-        return weight / (dampedNs * dampedNs);
+        return weight / (delayNs + DelayEstimator.MARGIN_NS / 2.0);
     }
 
     boolean hasLateReplica() {

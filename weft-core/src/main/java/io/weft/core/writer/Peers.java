@@ -226,6 +226,10 @@ final class Peers {
         pressed = isPressed;
     }
 
+    int copies() {
+        return copies;
+    }
+
     boolean isPressed() {
         return pressed;
     }

@@ -200,14 +200,8 @@ public final class SegmentWriter {
         return backlogBytes;
     }
 
-    /** What an append takes now, leaving out the queues of links: a ping, and a sync on the quickest replica. */
-    public long unqueuedNs() {
-        return syncLatency.unqueuedNs();
-    }
-
-    /** Says whether its owner has long had more work waiting than it can take, and other writers presumably too. */
-    public void setSaturated(boolean saturated) {
-        syncLatency.setSaturated(saturated);
+    public SyncLatency latency() {
+        return syncLatency;
     }
 
     /** Whether nothing can be stored because too many disks are full. The backlog waits until there is room. */

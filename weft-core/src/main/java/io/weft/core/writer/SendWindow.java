@@ -28,12 +28,20 @@ final class SendWindow {
         return nowNs - storedNs < DelayEstimator.overdueNs(0) && isFull(segments);
     }
 
-    /** What waits for only one replica does not count, or a slow one would hold up the other copy sets. */
+    /**
+     * What waits for only one replica does not count, or a slow one would hold up the other copy sets. Nor does what waits for a silent one,
+     * while a segment without late replicas is open: a writer that is cut off from some brokers would never use the rest.
+     */
     boolean isFull(List<OpenSegment> segments) {
         long bytes = 0;
+        long silentBytes = 0;
+        boolean hasWay = false;
         for (int i = 0; i < segments.size(); i++) {
-            bytes += segments.get(i).unansweredBytes();
+            OpenSegment segment = segments.get(i);
+            bytes += segment.unansweredBytes();
+            silentBytes += segment.hasSilentReplica() ? segment.unansweredBytes() : 0;
+            hasWay = hasWay || (segment.writable && !segment.hasLateReplica());
         }
-        return bytes > LEAST_BYTES + storedBytes;
+        return bytes - (hasWay ? silentBytes : 0) > LEAST_BYTES + storedBytes;
     }
 }

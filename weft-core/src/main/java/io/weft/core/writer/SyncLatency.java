@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one signal, the time from an append to its sync, into a writer's {@link DelayEstimator} and its replicas' health. */
-final class SyncLatency {
+public final class SyncLatency {
     /** With nowhere else to go, a new connection may still get through where the old one hangs. */
     private static final long HUNG_NS = 100 * PeerHealth.TOLERANCE_NS;
 
@@ -47,10 +47,11 @@ final class SyncLatency {
     }
 
     /**
+     * Says whether the owner has long had more work waiting than it can take, and other writers presumably too.
      * Among many brokers the copy sets even out the load, so saturation changes nothing there. The rush with which an overload begins makes
      * any replica look slow, so those that are avoided get another trial.
      */
-    void setSaturated(boolean ownerIsSaturated) {
+    public void setSaturated(boolean ownerIsSaturated) {
         long pingNs = probes.usualNs();
         if (pingNs > 0) {
             calmPingNs = pingNs < calmPingNs ? pingNs : calmPingNs + (pingNs - calmPingNs) / CALM_TICKS;
@@ -82,8 +83,19 @@ final class SyncLatency {
         return saturated;
     }
 
-    /** A record also waits for the sync that is under way, on average for half of it. */
-    long unqueuedNs() {
+    /**
+     * While links queue: how much more the broker sends than it receives, from a half to two. Otherwise 1. It sends what it takes from
+     * publishers to the other replicas and to a reader, and receives all that it stores.
+     */
+    public double linkSkew(double publishedShare) {
+        return spreading ? Math.max(0.5, Math.min(2, peers.copies() * publishedShare)) : 1;
+    }
+
+    /**
+     * What an append takes now, leaving out the queues of links: a ping, and a sync on the quickest replica. A record also waits for the sync
+     * that is under way, on average for half of it.
+     */
+    public long unqueuedNs() {
         long pingNs = spreading ? Math.min(probes.usualNs(), peers.group.unqueuedNs()) : probes.usualNs();
         return quickestNs * 3 / 2 + (saturated || spreading ? Math.min(calmPingNs, pingNs) : pingNs);
     }
@@ -211,7 +223,9 @@ final class SyncLatency {
         for (int i = 0; i < segments.size(); i++) {
             OpenSegment segment = segments.get(i);
             long waitNs = segment.waitNs(peer, nowNs);
-            long unansweredNs = waitNs > PROBE_AFTER_NS ? peer.probe.ask(probes) : 0;
+            long unansweredNs = waitNs > PROBE_AFTER_NS
+                    ? peer.probe.ask(probes, waitNs > Math.min(lateNs, 2 * patience.usualNs()))
+                    : 0;
             peer.silent |= unansweredNs > DelayEstimator.silentNs(probes.lateNs(nowNs));
             if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : DelayEstimator.overdueNs(lateNs))) {
                 longestNs = Math.max(longestNs, waitNs);

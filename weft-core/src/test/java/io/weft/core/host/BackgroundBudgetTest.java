@@ -56,6 +56,19 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void repairLeavesFullLinksToPublishersButOnlyForTenSeconds() {
+        appendAloneForAWhile();
+        // Credit holds delays level.
+        DoubleUnaryOperator pressed = mbPerS -> {
+            signal.setPressed(true, nowNs);
+            return 1;
+        };
+        assertThat(repairedMbPerS(pressed)).isBetween(0.35, 0.5);
+        repairedMbPerS(pressed);
+        assertThat(repairedMbPerS(pressed)).isGreaterThan(12);
+    }
+
+    @Test
     void aSingleStallIsNoNoiseAndNoiseIsForgotten() {
         UsualPeak noise = new UsualPeak();
         noise.add(MS, 500 * MS);

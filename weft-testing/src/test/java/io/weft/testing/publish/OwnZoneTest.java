@@ -7,9 +7,11 @@ import io.weft.client.LostException;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -17,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishers that name their zone, on a {@link Fleet} of nine brokers in three. Times are simulated. */
 class OwnZoneTest {
@@ -44,7 +45,6 @@ class OwnZoneTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/own-zone-slow-on-uneven-links.md")
     void alsoWithConnectionsOfThePublishersOwn() {
         assertOnlyCopiesCross(0.5, true);
     }
@@ -107,6 +107,34 @@ class OwnZoneTest {
 
         System.out.println("overloaded: " + period);
         assertThat(period.carried()).isGreaterThan(0.85);
+        assertThat(fleet.senders).allMatch(sender -> sender.outstanding() == 0);
+        assertThat(fleet.senders.stream().flatMap(sender -> sender.failures.stream()))
+                .isNotEmpty()
+                .allMatch(LostException.class::isInstance);
+    }
+
+    /** Each zone stores everything, so the slowest sets the limit. Its clients must get no less than the others. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unevenZonesShareAnOverloadFairlyAndNoOutcomeIsUnknown(boolean ownConnections) {
+        fleet.publishers = builder -> builder.deliveryTimeout(ofSeconds(1)).giveUpTimeout(ofSeconds(1));
+        fleet.rackOfClient = client -> "z" + client % ZONES;
+        fleet.connect(ownConnections, Integer.MAX_VALUE);
+        double limit = fleet.slowestZonesShare(ZONES);
+        fleet.offer(1.5 * limit, ofSeconds(5));
+        fleet.run(ofSeconds(3));
+        fleet.senders.forEach(sender -> sender.positions.clear());
+        Fleet.Period period = fleet.run(ofSeconds(2));
+        long[] byZone = new long[ZONES];
+        for (int i = 0; i < fleet.senders.size(); i++) {
+            byZone[i * fleet.clients.size() / fleet.senders.size() % ZONES] +=
+                    fleet.senders.get(i).positions.size();
+        }
+        fleet.run(ofSeconds(3));
+        System.out.printf("overloaded: %s, where %.2f fit; by zone %s%n", period, limit, Arrays.toString(byZone));
+        assertThat(period.carried()).isGreaterThan(0.85 * limit);
+        LongSummaryStatistics shares = Arrays.stream(byZone).summaryStatistics();
+        assertThat(shares.getMin()).isGreaterThan(shares.getMax() * 85 / 100);
         assertThat(fleet.senders).allMatch(sender -> sender.outstanding() == 0);
         assertThat(fleet.senders.stream().flatMap(sender -> sender.failures.stream()))
                 .isNotEmpty()
