@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@link Fleet} near the capacity of its links. {@code -Dweft.brokers=48 -Dweft.share=0.78} needs a heap of 20 GB. Times are simulated. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -43,7 +44,17 @@ class FleetTest {
     /** Without the victim, eight brokers' links are 86% full. */
     @Test
     void noFaultStallsAPublisherWithTwoBatchesInFlightFor500Ms() {
-        Fleet fleet = new Fleet(SEED, BROKERS, 1);
+        surviveEachFault(SEED);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backlog-grows-after-a-loss-on-full-links.md")
+    void norWithAnotherSeed() {
+        surviveEachFault(3);
+    }
+
+    private static void surviveEachFault(long seed) {
+        Fleet fleet = new Fleet(seed, BROKERS, 1);
         Status.Report status = fleet.cluster.status();
         SimMachine victim = fleet.broker(BROKERS / 2);
         SimMachine leader = fleet.cluster.machine(status.rootLeader());
