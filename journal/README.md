@@ -132,6 +132,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What is left to save on a crowd's single messages?](crowds-of-small-batches.md) | Little in each batch. Spaced turns saved an eighth of the cores and gained no rate, so they were taken back. Both targets are missed |
 | [Why did a crowd collapse one lane, and how many lanes should a broker have?](lanes-for-a-crowd.md) | A batch waited for five long turns. A lane now serves its peers within a turn, and more lanes open for a crowd |
 | [Where does the time of one publish go?](where-a-publish-waits.md) | Over half is two syncs on a busy disk, and a quarter waits for rounds. Slow writes and the collector make the tail |
+| [What stalls single messages, and do smaller files help?](stalls-of-single-messages.md) | The disk, the leader and the collector in turn, made longer by busy lanes. The files hold a second of the load beyond the retention, and smaller ones did not help |
+| [Did 0.6 meet its targets for writing?](final-figures-of-0.6.md) | No. It carries 700,000/s on fewer cores than 0.5 and BookKeeper, but not within 20 ms |
 | [What would a redesign of the write path gain?](write-path-bounds.md) | A fifth of the cores, from one loop for a lane. No quick change raised the rate that holds 20 ms |
 
 ## Reading

@@ -72,3 +72,16 @@ The key of a condition takes no name, and may be used for other batches too. An 
 While others post to a node too, about 2 MiB of one user's POSTs are stored at a time, and the rest wait for up to 30 s.
 
 A member's stream ends with `unavailable` if its node cannot reach the group for 30 s, or is told to stop. Receipts from before the last 32 moves of a member's keys get 409. Off Linux, a member whose machine stops answering is treated as one behind a proxy.
+
+## Parsing beside the loop
+
+One thread served all of a node's requests, and was full at about 200 MB/s. Parsing was its largest part, and needs nothing that the requests share.
+So bodies of 4 KiB or more are now parsed by up to four other threads, and ASCII text is copied once less. A node of 1 GiB has one such thread.
+
+| `bench/http --processes 16`, single runs of 3 s on 32 vCPUs | Before | After |
+| --- | --- | --- |
+| 100 bytes in batches of 640, on one machine | 804,000/s | 1,063,000/s |
+| 1 KiB in batches of 64, on two machines, so only a hint | 230,000/s | 279,000/s |
+
+The two changes were not timed apart. The loop is still 64 to 79% busy: 25 to 41% of that is the kernel, about a sixth builds batches, and the rest is spread thinly.
+Several loops would be the next step. They were not built, since a user with connections on all of them would get several shares.

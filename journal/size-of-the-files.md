@@ -41,7 +41,7 @@ The reported loss lies within the disk's noise. That noise would hide a small re
 
 ## Beside BookKeeper, with equal files and without
 
-Cells are each run's ack p50 / p99 in ms. [The manual](../docs/performance.md#the-main-job) has the command.
+Cells are each run's ack p50 / p99 in ms. [The manual](../docs/performance.md#the-main-job) has a command like theirs.
 
 | Both with about 2.8 GB | 0.5 | BookKeeper |
 | --- | --- | --- |

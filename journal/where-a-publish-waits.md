@@ -89,7 +89,9 @@ More threads would need the users' shares, named publishers and groups to be div
 
 ## The targets
 
-[The manual](../docs/performance.md#the-main-job) has 62dd17fe in turn with 0.5 and BookKeeper. There are two rounds where three were wanted, BookKeeper ran in only one, and no run had 20 GB of files.
+[Later figures](final-figures-of-0.6.md) replace these, of 62dd17fe in two rounds. At 500,000/s it carried 408,000 and then had 4.9 / 11 ms on 5.5 cores, where 0.5 had 10.5 / 260 and 8.2 / 30 on 6.9.
+At 700,000/s it carried 567,000 and then had 7.8 / 27, where 0.5 carried 558,000 and had 12 / 66. `single` had 18 / 64 and 8.2 / 37, against 9.1 / 38 and 8.4 / 32.
+`own-connections` at 390,000/s had 22 / 52 and 13 / 33, against 35 / 1,416 and 31 / 469.
 In the first round the disk carried only 1.8 to 2.0 GB/s for any of the three. Weft's step at 700,000/s then ended with 81,088 messages left over, 10 s after its minute.
 
 | Target | What stands in the way | The measurement |
