@@ -28,6 +28,9 @@ public interface Consensus {
     /** Whether the lead has changed again and again of late, to no avail. A role is then better left with a node that is only late. */
     boolean isChurning();
 
+    /** How much longer than usual any node may take, for want of processors. It is 0 where all run when they should. */
+    long starvedNs();
+
     /** Runs after {@link #isLeader}, {@link #leader} or {@link #voters} has changed. */
     void onChange(Runnable listener);
 

@@ -273,6 +273,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public long starvedNs() {
+        return context.timeout().starvedTicks() * context.tickNs();
+    }
+
+    @Override
     public List<Voter> voters() {
         return voters;
     }

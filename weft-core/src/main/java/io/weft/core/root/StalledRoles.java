@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
  * <p>A batch segment closes once every shard has confirmed, and a broker takes its inventory only after that. A shard that cannot load, or whose slices
  * are refused, never confirms, and would so hide the very loss that holds it up. A new generation counts as a confirmation, so it gets one on the same
  * node. One that is only slow to load must then reach a later epoch, so the time that it is given doubles.
+ *
+ * <p>While processors are short, both get as much more time as a silent leader does.
  */
 final class StalledRoles {
     private static final int MOST_DOUBLINGS = 4;
@@ -66,7 +68,7 @@ final class StalledRoles {
         Map<Integer, Progress> stored = consensus.storedEntries();
         voters.retain(stored.keySet());
         stalledVoters = stored.entrySet().stream()
-                .filter(voter -> voters.check(voter.getKey(), voter.getValue()) >= checksIn(Times.LONG_CALL_NS))
+                .filter(voter -> voters.check(voter.getKey(), voter.getValue()) >= checksIn(Times.LONG_CALL_NS + consensus.starvedNs()))
                 .map(Map.Entry::getKey)
                 .toList();
         if (stalledVoters.contains(consensus.leader()) && consensus.voters().size() > 2 * stalledVoters.size()) {
@@ -94,7 +96,7 @@ final class StalledRoles {
             int doublings = Math.min(MOST_DOUBLINGS, renewals.getOrDefault(shard.id(), 0));
             long patience = checksIn(Times.CALL_NS + Times.SHORT_CALL_NS) << doublings;
             int stalled = generations.check(shard.generation(), Progress.moving(slices, isHeldUp));
-            if (stalled > 0 && stalled % (patience + 1) == 0) {
+            if (stalled > patience + checksIn(consensus.starvedNs()) && stalled % (patience + 1) == 0) {
                 leadership.submit(
                         new Shards.Rearrange(List.of(shard.generation()), List.of(Shards.Slot.of(shard))),
                         done -> renewals.merge(shard.id(), 1, Integer::sum),

@@ -63,6 +63,32 @@ class StarvedVotersTest {
         assertThat(load.finish()).matches(verdict -> verdict.lost() + verdict.unknown() == 0);
     }
 
+    /** The segments of a broker that has ended close only once every shard has confirmed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesAShardStartAgainThatHoldsUpAClosingSegmentForSoLong(int seed) {
+        SimCluster cluster = new SimCluster(seed, 2).set("shard.gather.batches", "0");
+        int broker = cluster.addNode("broker");
+        cluster.start().world().run(ofSeconds(3));
+        Status.Report before = cluster.status();
+        cluster.ids().forEach(id -> cluster.machine(id).starve(ofMillis(40), ofMillis(190 + 3 * id)));
+        cluster.world().run(ofSeconds(15));
+
+        SimMachine owner = cluster.machine(before.shards().stream()
+                .map(Status.Shard::node)
+                .filter(node -> node != before.rootLeader())
+                .findFirst()
+                .orElseThrow());
+        owner.pause();
+        cluster.machine(broker).kill();
+        cluster.world().run(ofMillis(3_500));
+        owner.resume();
+        voters(cluster).forEach(id -> cluster.machine(id).starve(ofSeconds(1), ofSeconds(1)));
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(cluster.status().shards()).isEqualTo(before.shards());
+    }
+
     /** These stalls are long enough for voters to fall behind the leader's log, and to start again from its image. */
     @Test
     void alsoWhenEachRunsForSecondsBetweenItsStalls() {
