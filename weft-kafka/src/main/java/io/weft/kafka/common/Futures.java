@@ -1,4 +1,5 @@
 package io.weft.kafka.common;
+import io.weft.protocol.front.Pairing;
 
 import io.weft.client.WeftException;
 import io.weft.protocol.net.Loop;
@@ -58,8 +59,8 @@ public final class Futures {
         return thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
     }
 
-    /** Whether this is a refusal of that kind by the cluster. */
+    /** Whether this is a refusal of that kind by the cluster. A standby's refusal says nothing of the request, and is of no kind. */
     public static boolean is(Throwable thrown, Failure.Code code) {
-        return cause(thrown) instanceof WeftException refusal && refusal.code() == code;
+        return cause(thrown) instanceof WeftException refusal && refusal.code() == code && !Pairing.isRefusal(String.valueOf(refusal.getMessage()));
     }
 }

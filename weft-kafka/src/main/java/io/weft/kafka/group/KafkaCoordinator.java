@@ -1,4 +1,5 @@
 package io.weft.kafka.group;
+import io.weft.protocol.front.Pairing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -251,9 +252,11 @@ public final class KafkaCoordinator {
         Throwable cause = Futures.cause(thrown);
         if (!(cause instanceof WeftException refusal)) {
             return Errors.forException(cause);
-        } else if (refusal.code() == Failure.Code.FULL || refusal.code() == Failure.Code.INVALID) {
+        } else if (Futures.is(refusal, Failure.Code.FULL) || Futures.is(refusal, Failure.Code.INVALID)) {
             LOG.warn("A Kafka group was refused: {}", refusal.getMessage());
             return Errors.INVALID_COMMIT_OFFSET_SIZE;
+        } else if (Pairing.isRefusal(String.valueOf(refusal.getMessage()))) {
+            LOG.warn("A Kafka group must wait: {}", refusal.getMessage());
         }
         return refusal.code() == Failure.Code.FENCED ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE;
     }

@@ -1,4 +1,5 @@
 package io.weft.testing.kafka;
+import java.util.function.Function;
 
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
@@ -51,10 +52,15 @@ public final class SimTransactions {
     }
 
     public SimTransactions(SimCluster cluster, int node) {
+        this(cluster, node, context -> context.weft().groups());
+    }
+
+    /** @param store where it keeps groups. The usual client follows a switch to the new primary, which a real listener's does not */
+    SimTransactions(SimCluster cluster, int node, Function<Producer.Context, Groups> store) {
         host = Objects.requireNonNull(cluster.machine(node).host());
         listener = SimListener.starting(cluster, node);
         context = listener.context;
-        Groups groups = context.weft().groups();
+        Groups groups = store.apply(context);
         coordinator = new KafkaCoordinator(
                 context.loop(),
                 groups,

@@ -1,4 +1,5 @@
 package io.weft.testing.kafka;
+import io.weft.client.Internals;
 
 import static io.weft.testing.kafka.ProducerDesk.GROUP;
 import static io.weft.testing.kafka.ProducerDesk.IN;
@@ -7,6 +8,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,20 @@ class TransactionsAtAStandbyTest {
 
         assertThat(west.texts()).containsExactly("staged", "later");
         assertThat(west.committed()).isEqualTo(1L);
+    }
+
+    @Test
+    void theOldPrimaryTellsAGroupToTryAgain() {
+        OffsetCommitRequestData commit = OnThreeListeners.commitOf(IN.topic(), new JoinGroupResponseData().setGenerationId(-1), 0).setGroupId(GROUP);
+        int node = east.cluster.ids().stream().filter(id -> east.listener(id).coordinates(GROUP)).findFirst().orElseThrow();
+        String address = east.cluster.machine(node).address();
+        SimTransactions listener = new SimTransactions(east.cluster, node, context -> Internals.inNode(List.of(context.loop()), address).groups());
+        east.run(2_000);
+        SimTransactions.Connection line = listener.connect();
+        assertThat(east.repeat(line, commit)).isEqualTo(Errors.NONE);
+        west.await(west.weft.admin().standby().switchOver(ofSeconds(20), waiting -> {}));
+
+        assertThat(east.errorOf(line, commit)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
