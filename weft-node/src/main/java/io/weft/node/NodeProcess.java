@@ -76,12 +76,11 @@ public final class NodeProcess {
         Gate gate = configuration.isSecure()
                 ? new SecureGate(node.authenticator(), RevokedKeys.start(host, configuration, node))
                 : Gate.OPEN;
-        host.listen(gate);
-        KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
         MessagesApi messages = new MessagesApi(host, node);
-        host.serveHttp(new HttpHandler(
-                site, messages, host.historyGate(), gate, host.acceptLoop(), host::admitHttp, exposure(configuration)));
+        host.listen(gate, port -> new HttpHandler(
+                site, messages, host.historyGate(), gate, port.loop(), port::admitHttp, exposure(configuration)));
+        KafkaRole.startIfSet(host, configuration, gate, node);
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);

@@ -1,4 +1,5 @@
 package io.weft.node;
+import java.util.function.Function;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
@@ -71,14 +72,14 @@ public final class ProcessHost implements Host, AutoCloseable {
         folders = new DataFolders(configuration, metrics);
     }
 
-    public void listen(Gate gate) throws IOException {
+    public void listen(Gate gate, Function<Listener, @Nullable Consumer<Channel>> httpTaker) throws IOException {
         Settings settings = settings();
         SslContext tls = configuration.serverTls();
         try {
             Listener bound = new Listener(
                     transport,
                     new Listener.Options(
-                            configuration.bindAddress(), NodeSettings.address(settings), tls, gate, clients, memory));
+                            configuration.bindAddress(), NodeSettings.address(settings), tls, gate, clients, memory), httpTaker);
             FileDescriptors.watch(bound.loop(), clients);
             metrics.gauge("weft.node.connections", clients, ConnectionLimit::clients);
             metrics.gauge("weft.node.connections.limit", clients, ConnectionLimit::limit);
@@ -185,20 +186,6 @@ public final class ProcessHost implements Host, AutoCloseable {
 
     Transport transport() {
         return transport;
-    }
-
-    /** Has the port serve HTTP too. */
-    public void serveHttp(Consumer<Channel> taker) {
-        Objects.requireNonNull(listener, "not listening").serveHttp(taker);
-    }
-
-    Loop acceptLoop() {
-        return Objects.requireNonNull(listener, "not listening").loop();
-    }
-
-    @Nullable
-    Failure admitHttp(Channel channel, Principal user) {
-        return Objects.requireNonNull(listener, "not listening").admitHttp(channel, user);
     }
 
     @Override

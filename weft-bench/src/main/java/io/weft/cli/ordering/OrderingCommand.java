@@ -115,7 +115,7 @@ public final class OrderingCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.temporary(folder, layout);
                 ProcessHost host = new ProcessHost(
                         cluster.add(Map.of(NodeSettings.ROLES.key(), "")).configuration())) {
-            host.listen(Gate.OPEN);
+            host.listen(Gate.OPEN, listener -> null);
             result = measure(host, new Servers(cluster.nodes().subList(0, nodes)));
         }
         print(result);

@@ -1,4 +1,5 @@
 package io.weft.protocol.net.netty;
+import java.util.function.Function;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -43,7 +44,7 @@ public final class Listener {
     private final Map<Service, IntFunction<Lane>> services = new ConcurrentHashMap<>();
     private final Map<NettyLoop, AcceptQueue> acceptQueues = new ConcurrentHashMap<>();
     private final PendingHandshakes handshakes;
-    private volatile @Nullable Consumer<Channel> http;
+    private final @Nullable Consumer<Channel> http;
 
     /**
      * @param advertised the address for which the transport's own loops skip the socket
@@ -68,11 +69,21 @@ public final class Listener {
         }
     }
 
-    /** Binds the port. Every service is refused as unavailable until it is {@linkplain #serve served}. */
+    /** Binds a port that serves no HTTP. */
     public Listener(Transport transport, Options options) throws IOException {
+        this(transport, options, listener -> null);
+    }
+
+    /**
+     * Binds the port. Every service is refused as unavailable until it is {@linkplain #serve served}.
+     *
+     * @param httpTaker makes what gets each socket that starts with an HTTP request, after any TLS. That adds handlers, and closes it
+     */
+    public Listener(Transport transport, Options options, Function<Listener, @Nullable Consumer<Channel>> httpTaker) throws IOException {
         this.options = options;
         loop = transport.newLoop("accept");
         handshakes = new PendingHandshakes(loop, socket, options.clients());
+        http = httpTaker.apply(this);
         Sockets.tuneFor(socket, options.bind());
         socket.pipeline().addLast(new Acceptor());
         loop.eventLoop().register(socket).syncUninterruptibly();
@@ -93,11 +104,6 @@ public final class Listener {
         if (lanes.isEmpty() || services.putIfAbsent(service, asked -> lanes.get(choice.applyAsInt(asked))) != null) {
             throw new IllegalStateException(service + " must be served once, by at least one lane");
         }
-    }
-
-    /** Gives away each socket that starts with an HTTP request, after any TLS. The taker adds handlers, and closes it. */
-    public void serveHttp(Consumer<Channel> taker) {
-        http = taker;
     }
 
     /** Gives a socket of HTTP a client's place, or returns why there is none. Call it on {@link #loop}. */
