@@ -20,6 +20,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
+| [too-old-conditions-refused-slowly](too-old-conditions-refused-slowly.md) | Where the voters are far apart, conditions that are too old are refused at about one a second |
 | [old-lone-voter-starts-own-root](old-lone-voter-starts-own-root.md) | After f was raised from 0, the old voter on a disk image from before starts a root of its own if no other node reaches it |
 | [lost-rack-stalls-450-brokers](lost-rack-stalls-450-brokers.md) | On 450 busy brokers, a lost rack stalls publishers for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
@@ -65,6 +66,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-late-opening-fences-own-producer](kafka-late-opening-fences-own-producer.md) | A held `InitProducerId` fenced the producer that its repeat had opened |
 | [kafka-guards-close-without-answer](kafka-guards-close-without-answer.md) | A join after its group's deletion, and a commit after a listener's stall, lost their connections unanswered |
 | [lead-churns-on-450-brokers](lead-churns-on-450-brokers.md) | On 450 brokers, every new leader stalled as it began, and the lead never settled |
+| [starved-shard-starts-again](starved-shard-starts-again.md) | On starved machines, a shard whose owner stalled for seconds got a new generation |
+| [kafka-commit-after-switch-fatal](kafka-commit-after-switch-fatal.md) | After a switch, a Kafka group's commit at the old primary was told that its offsets were too large |
+| [http-at-start-gets-binary-frame](http-at-start-gets-binary-frame.md) | An HTTP request in a node's first moments was answered with a binary frame |
 | [reader-reconnects-without-pause](reader-reconnects-without-pause.md) | In an outage, one reader opened over 100 connections a second |
 | [groups-list-waits-for-each-group](groups-list-waits-for-each-group.md) | `weft groups list` took 47 s for 59,000 groups |
 | [elections-let-quick-broker-fill-its-disk](elections-let-quick-broker-fill-its-disk.md) | After an election, a broker that took more than its share could fill its disk far beyond `retention.bytes` |

@@ -78,8 +78,16 @@ public final class NodeProcess {
                 : Gate.OPEN;
         Site site = new Site(host, host.metrics(), node);
         MessagesApi messages = new MessagesApi(host, node);
-        host.listen(gate, port -> new HttpHandler(
-                site, messages, host.historyGate(), gate, port.loop(), port::admitHttp, exposure(configuration)));
+        host.listen(
+                gate,
+                port -> new HttpHandler(
+                        site,
+                        messages,
+                        host.historyGate(),
+                        gate,
+                        port.loop(),
+                        port::admitHttp,
+                        exposure(configuration)));
         KafkaRole.startIfSet(host, configuration, gate, node);
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));

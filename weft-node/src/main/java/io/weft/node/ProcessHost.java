@@ -1,5 +1,4 @@
 package io.weft.node;
-import java.util.function.Function;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
@@ -19,7 +18,6 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
@@ -27,11 +25,11 @@ import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.quota.Accounts;
-import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,7 +77,8 @@ public final class ProcessHost implements Host, AutoCloseable {
             Listener bound = new Listener(
                     transport,
                     new Listener.Options(
-                            configuration.bindAddress(), NodeSettings.address(settings), tls, gate, clients, memory), httpTaker);
+                            configuration.bindAddress(), NodeSettings.address(settings), tls, gate, clients, memory),
+                    httpTaker);
             FileDescriptors.watch(bound.loop(), clients);
             metrics.gauge("weft.node.connections", clients, ConnectionLimit::clients);
             metrics.gauge("weft.node.connections.limit", clients, ConnectionLimit::limit);

@@ -68,7 +68,8 @@ final class StalledRoles {
         Map<Integer, Progress> stored = consensus.storedEntries();
         voters.retain(stored.keySet());
         stalledVoters = stored.entrySet().stream()
-                .filter(voter -> voters.check(voter.getKey(), voter.getValue()) >= checksIn(Times.LONG_CALL_NS + consensus.starvedNs()))
+                .filter(voter -> voters.check(voter.getKey(), voter.getValue())
+                        >= checksIn(Times.LONG_CALL_NS + consensus.starvedNs()))
                 .map(Map.Entry::getKey)
                 .toList();
         if (stalledVoters.contains(consensus.leader()) && consensus.voters().size() > 2 * stalledVoters.size()) {

@@ -1,7 +1,7 @@
 package io.weft.kafka.common;
-import io.weft.protocol.front.Pairing;
 
 import io.weft.client.WeftException;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
@@ -61,6 +61,8 @@ public final class Futures {
 
     /** Whether this is a refusal of that kind by the cluster. A standby's refusal says nothing of the request, and is of no kind. */
     public static boolean is(Throwable thrown, Failure.Code code) {
-        return cause(thrown) instanceof WeftException refusal && refusal.code() == code && !Pairing.isRefusal(String.valueOf(refusal.getMessage()));
+        return cause(thrown) instanceof WeftException refusal
+                && refusal.code() == code
+                && !Pairing.isRefusal(String.valueOf(refusal.getMessage()));
     }
 }

@@ -1,5 +1,4 @@
 package io.weft.kafka.group;
-import io.weft.protocol.front.Pairing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -14,6 +13,7 @@ import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Software;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;

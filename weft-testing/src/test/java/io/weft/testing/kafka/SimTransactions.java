@@ -1,5 +1,4 @@
 package io.weft.testing.kafka;
-import java.util.function.Function;
 
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
@@ -18,6 +17,7 @@ import io.weft.testing.sim.SimHost;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;

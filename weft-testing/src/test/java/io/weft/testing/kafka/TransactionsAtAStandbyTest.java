@@ -1,5 +1,4 @@
 package io.weft.testing.kafka;
-import io.weft.client.Internals;
 
 import static io.weft.testing.kafka.ProducerDesk.GROUP;
 import static io.weft.testing.kafka.ProducerDesk.IN;
@@ -7,6 +6,7 @@ import static io.weft.testing.kafka.ProducerDesk.send;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Internals;
 import java.util.List;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -41,10 +41,18 @@ class TransactionsAtAStandbyTest {
 
     @Test
     void theOldPrimaryTellsAGroupToTryAgain() {
-        OffsetCommitRequestData commit = OnThreeListeners.commitOf(IN.topic(), new JoinGroupResponseData().setGenerationId(-1), 0).setGroupId(GROUP);
-        int node = east.cluster.ids().stream().filter(id -> east.listener(id).coordinates(GROUP)).findFirst().orElseThrow();
+        OffsetCommitRequestData commit = OnThreeListeners.commitOf(
+                        IN.topic(), new JoinGroupResponseData().setGenerationId(-1), 0)
+                .setGroupId(GROUP);
+        int node = east.cluster.ids().stream()
+                .filter(id -> east.listener(id).coordinates(GROUP))
+                .findFirst()
+                .orElseThrow();
         String address = east.cluster.machine(node).address();
-        SimTransactions listener = new SimTransactions(east.cluster, node, context -> Internals.inNode(List.of(context.loop()), address).groups());
+        SimTransactions listener = new SimTransactions(
+                east.cluster,
+                node,
+                context -> Internals.inNode(List.of(context.loop()), address).groups());
         east.run(2_000);
         SimTransactions.Connection line = listener.connect();
         assertThat(east.repeat(line, commit)).isEqualTo(Errors.NONE);

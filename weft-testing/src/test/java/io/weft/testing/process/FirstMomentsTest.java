@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FirstMomentsTest {
     @Test
     void aPortSpeaksHttpAsSoonAsItIsOpen(@TempDir Path folder) throws Exception {
-        try (LocalCluster cluster = LocalCluster.temporary(folder, new Layout().nodes(1).faults(0))) {
+        try (LocalCluster cluster =
+                LocalCluster.temporary(folder, new Layout().nodes(1).faults(0))) {
             LocalNode node = cluster.node(1);
             HttpUser user = new HttpUser(node, "");
             node.kill();

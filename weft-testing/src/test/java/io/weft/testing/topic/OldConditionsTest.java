@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conditions below what their shard knows, on topics that have lost messages. */
 class OldConditionsTest {
@@ -56,15 +57,7 @@ class OldConditionsTest {
 
     @Test
     void manyConditionsThatAreTooOldAreAllLostAndNoneUnknown() {
-        start(CONDITIONAL);
-        IntStream.range(0, 3000)
-                .mapToObj(i -> call(log.weft, "key-" + i, 0, 1))
-                .toList()
-                .forEach(cluster::await);
-        log.trimAll();
-        log.world.run(ofSeconds(5));
-        restart();
-        log.world.run(ofSeconds(5));
+        startWithTrimmedKeys();
         log.world.network().setDelay(ofMillis(2));
 
         List<CompletableFuture<String>> calls = IntStream.range(0, 1000)
@@ -105,6 +98,22 @@ class OldConditionsTest {
     }
 
     @Test
+    @ExpectedToFail("too-old-conditions-refused-slowly")
+    void tooOldConditionsAreRefusedSoonThoughTheVotersAreFarApart() {
+        startWithTrimmedKeys();
+        log.world
+                .network()
+                .intercept(frame -> frame.service() == Service.RAFT ? Verdict.delay(ofMillis(100)) : Verdict.DELIVER);
+
+        List<CompletableFuture<Decision>> calls = IntStream.range(0, 500)
+                .mapToObj(i -> call(log.weft, "key-" + i, 0, 1))
+                .toList();
+        log.world.run(ofSeconds(30));
+
+        assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
     void aConflictNamesNoReplacedMessageThoughCompactionOvertakesItsSearch() {
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
         start(Map.of("conditional", "true", "retention.time", "unlimited"));
@@ -139,6 +148,18 @@ class OldConditionsTest {
     private void start(Map<String, String> settings) {
         log = new KeptLog(cluster);
         log.create("loads", settings);
+    }
+
+    private void startWithTrimmedKeys() {
+        start(CONDITIONAL);
+        IntStream.range(0, 3000)
+                .mapToObj(i -> call(log.weft, "key-" + i, 0, 1))
+                .toList()
+                .forEach(cluster::await);
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        restart();
+        log.world.run(ofSeconds(5));
     }
 
     private void restart() {

@@ -1,5 +1,4 @@
 package io.weft.protocol.net.netty;
-import java.util.function.Function;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,8 @@ public final class Listener {
      *
      * @param httpTaker makes what gets each socket that starts with an HTTP request, after any TLS. That adds handlers, and closes it
      */
-    public Listener(Transport transport, Options options, Function<Listener, @Nullable Consumer<Channel>> httpTaker) throws IOException {
+    public Listener(Transport transport, Options options, Function<Listener, @Nullable Consumer<Channel>> httpTaker)
+            throws IOException {
         this.options = options;
         loop = transport.newLoop("accept");
         handshakes = new PendingHandshakes(loop, socket, options.clients());
