@@ -59,7 +59,7 @@ final class SimListener {
         this.cluster = cluster;
         SimHost host = Objects.requireNonNull(cluster.machine(node).host());
         loop = host.newLoop("kafka");
-        weft = Internals.on(List.of(loop), List.of(cluster.machine(node).address()));
+        weft = Internals.inNode(List.of(loop), cluster.machine(node).address());
         listeners = new Listeners(loop, weft, node);
         long none = Long.MAX_VALUE;
         SharedSettings settings = new SharedSettings(1, 1, none, none, none, none, 1 << 20);

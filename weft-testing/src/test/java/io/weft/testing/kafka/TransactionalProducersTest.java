@@ -220,6 +220,28 @@ class TransactionalProducersTest {
     }
 
     @Test
+    void aListenerThatHasRunThroughARecoveryFencesOldProducersAndOpensNewOnes() {
+        desk.cluster.ids().forEach(id -> desk.cluster.set(id, "roles", "root,sequencer"));
+        List<Integer> brokers = List.of(desk.cluster.addNode("broker"), desk.cluster.addNode("broker"));
+        ProducerEpoch old = desk.start().open("t");
+        desk.make(desk.connect(1), send(old, 0, "lost"), old.end(true));
+        for (int broker : brokers) {
+            desk.cluster.machine(broker).cutPower();
+            desk.cluster.machine(broker).disk().wipe();
+        }
+        brokers.forEach(desk.cluster::start);
+        desk.cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
+        KafkaOffsetsTest.recover(desk.cluster);
+        desk.cluster.awaitHealthy();
+        desk.run(2_000);
+
+        Connection line = desk.connect(1);
+        assertThat(desk.errorOf(line, old.end(true))).isEqualTo(Errors.PRODUCER_FENCED);
+        ProducerEpoch again = desk.open("t");
+        desk.make(line, send(again, 0, "afterwards"), again.end(true));
+    }
+
+    @Test
     void aRestoreConfirmsNoCommitThatItHasLost() {
         ProducerEpoch open = desk.start().open("open");
         desk.make(desk.toGroup(), send(open, 0, "lost"), open.offset(GROUP, IN, 1));
