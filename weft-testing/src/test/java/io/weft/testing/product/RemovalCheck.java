@@ -104,6 +104,7 @@ final class RemovalCheck {
                     int partition = sent.partitionIn(topic);
                     if (hidden.test(sent)
                             && ledger.isFirst(floors, sent, Path.NAMED_TOPICS, Path.FLOORS)
+                            && !(topic.isDeleted() && mayBeCompactedAway(sent, nowNs))
                             && !mandate.letsHide(sent, nowNs - sent.sentNs(), laterBytes[partition])) {
                         throw new AssertionError("%s was hidden at %d ms, with %d bytes after it, under %s"
                                 .formatted(sent, nowNs / 1_000_000, laterBytes[partition], mandate.of(topic.name())));
@@ -112,6 +113,12 @@ final class RemovalCheck {
                 }
             }
         });
+    }
+
+    /** A topic that has had only such messages is empty. */
+    private boolean mayBeCompactedAway(Sent sent, long atNs) {
+        return ledger.mayBeGone(sent, Path.WHOLE_LOG, atNs)
+                && Path.BY_TOPIC.stream().allMatch(path -> Compaction.mayDrop(stage, sent, path, atNs));
     }
 
     void onGap(ArchiveCover.Gap gap) {
