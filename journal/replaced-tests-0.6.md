@@ -151,3 +151,27 @@ Somebody other than its author read each change.
 | Two tests that Kafka's transactions are refused | One now uses a bad id, and the other lost a line | Accepted |
 | The simulated Kafka listener | It sees that a producer has closed its connection. Seed 4 had a held `InitProducerId` fence its own producer | **Less strict,** since the close overtook the held request. So it is undone, and [the fence is fixed](bugs/kafka-late-opening-fences-own-producer.md) |
 | `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, and [one showed a fault](bugs/own-zone-slow-on-uneven-links.md) |
+| `OwnZoneTest.onlyTheTwoCopiesCrossZones` | Got even links after a failure | **Less strict,** so the old cases are back, [one as expected to fail](bugs/own-zone-slow-on-uneven-links.md) |
+
+## The last changes
+
+Somebody other than its author read each change since 62256c86. Those that are not listed only add cases or arguments, or move code.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulated Kafka listener | It again never sees a close | As strict as it first was |
+| `OffsetsBelowTheDisksTest` | Its staging is shared with a new expected failure | As strict: the same assertions |
+| `SwitchAndPromotionTest.aPromotionGivesNoPositionTwice…` | The refusal names `weft admin failback`, where it said that a cluster cannot fail back | Outdated, and as strict |
+| The product simulation's HTTP members | A quarter are paced | Stricter in kinds. Each other kind is drawn a little less often |
+| Its failback | A further phase. The old primary's root is not held to the invariants between the promotion and its rewind | Stricter. The other phases are as they were |
+| Its standby's lost disks | It waits until every voter has its log before it wipes another | The old one was wrong: seed 20 wiped two of three voters. As strict within f, since the wipe still comes |
+| `PinnedSegmentsTest`, the three cases of a small transaction in every segment | New | Sound. They ask for the abort before any refusal, for none where it would free nothing, and for a publish afterwards |
+| `PinnedSegmentsTest.oldBytesBesideALongTransactionDoNotCountAsNew` | fedbf353 raised its turns from 100 to 150, and gave no reason | It hid no failure: 100 pass at that commit and now. **Both run now** |
+| The independent record's checker | Weft's and HTTP's readers may miss a message whose key has a later one in any partition, where that had to be in the same one | Outdated by [one history](one-history.md). A key's last message must still arrive, and the rule for Kafka's consumers is unchanged |
+
+Two faults of the product simulation were [found by new seeds](final-check-0.6.md#new-seeds). Only their author has read these changes.
+
+| Test | What was wrong, and what it asks now |
+| --- | --- |
+| `SimListener` | Its client kept to the first history that it met, and a real listener's has its node's. So after a recovery it was refused until the node restarted. It now has the real one's client |
+| `RemovalCheck` | It took the deletion of an empty topic for a loss if compaction had emptied it. A deleted topic's floor may now pass a message that the log has trimmed and that compaction may drop for every reader |
