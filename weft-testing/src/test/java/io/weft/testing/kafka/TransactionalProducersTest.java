@@ -230,7 +230,8 @@ class TransactionalProducersTest {
             desk.cluster.machine(broker).disk().wipe();
         }
         brokers.forEach(desk.cluster::start);
-        desk.cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
+        desk.cluster.awaitStatus(
+                "the loss is known", report -> report.waitingFor().contains("weft admin recover"));
         KafkaOffsetsTest.recover(desk.cluster);
         desk.cluster.awaitHealthy();
         desk.run(2_000);
