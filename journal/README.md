@@ -204,6 +204,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
 | [How are all features tested together?](product-simulation.md) | By one seeded simulation with operators' commands, and one rule for every reader |
 | [What became of the faults in the project's own records?](records.md) | A verdict on each of 82 |
+| [What were the figures for scale before 0.6?](scale-of-0.4.md) | 3.2 M messages a second on 48 brokers, with each byte read once |
 | [Which runs gave the figures of release 0.4?](runs-of-0.4.md) | Each run, with 0.3 and BookKeeper beside it |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 | [Do readers and groups keep their promises in 0.6?](check-of-readers-0.6.md) | The reproductions' verdicts, a record of clients under faults, and a seed that failed |

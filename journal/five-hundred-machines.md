@@ -22,7 +22,7 @@ bench/machines --roots 1-5 --sequencers 6-12 --set shards=6 --clients 13-49 --br
 
 The first run on 450 found [a fault that stopped the cluster](bugs/lead-churns-on-450-brokers.md). With it fixed, each broker carries 80% of what it does among 48, but only with a tail of seconds.
 
-**A lost rack is far worse than the 0.7 s that release 0.4 had** [in the same layout](thousand-nodes.md), on other hosts. The lead changed three times in the four seconds after the kill, and the backlog took the rest of the run.
+**A lost rack is far worse than the 0.7 s that release 0.4 had** [in the same layout](scale-of-0.4.md#do-hundreds-of-brokers-work), on other hosts. The lead changed three times in the four seconds after the kill, and the backlog took the rest of the run.
 The voters' longest syncs in that minute took 0.4 and 0.8 s, which may be their disks or their threads. That was not traced. The cluster had also not quite recovered from the step before.
 
 ## The smaller runs

@@ -128,7 +128,7 @@ Two killed brokers cost 1.5 s, where df251d3b had 0.4 on faster links. Both runs
 Written before the run. A starved client was found to keep itself behind [in four ways](stalls-at-the-peak.md), on a link with a modelled cost for each packet. Was that what happened on real machines?
 If so, ten minutes at 78% of the links should now leave no client behind, and two killed brokers should cost under 500 ms.
 
-Both runs are of e5ed55d5. [The tables](../docs/scale.md#what-do-48-brokers-carry) are of the second, with the clients on the steadiest machines.
+Both runs are of e5ed55d5. [The tables](scale-of-0.4.md#what-do-48-brokers-carry) are of the second, with the clients on the steadiest machines.
 
 | First run, with clients on any machines, and links that allow 4.5 M | Carried | Ack p50 / p99, ms | The median client's p99 | The worst's |
 | --- | --- | --- | --- | --- |

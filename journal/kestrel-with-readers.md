@@ -138,6 +138,8 @@ Written before the run. Do 1,000 machines form within 60 s, does each broker car
 Written before the run. Does Kestrel's full size hold its bounds in every minute of ten, with failures and a slow disk, now that crowds stay at their heads? The fourth question's run had two minutes and no slow disk.
 Each client now joins its members' pieces of a batch with `weft check --condense` before it hands its history in, so that ten minutes can be checked together.
 
+**It does not.** [The table](where-the-time-goes.md#ten-minutes-at-full-size) has the run. Its 3,720 M deliveries were checked in about three minutes.
+
 ## Ninth question
 
 Written before the run. On 500 machines the lead changed twice a second for two minutes after a rack was lost. Is the planning of repairs what holds up the leader's thread, and does bounding it end that?

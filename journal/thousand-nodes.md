@@ -58,7 +58,7 @@ Written before the run. Do 1,000 machines form, carry 80% of that for each broke
 **The request was refused: no more than 500 machines were to be had.** So the question for those is narrower. Do 450 brokers still carry as much each, and what do a lost rack and a lost leader cost them?
 And the rehearsal is worth running after all: do 1,000 nodes form and get over both faults, when two share each core?
 
-**450 brokers did both.** [The table](../docs/scale.md#do-hundreds-of-brokers-work) is of 516c06e5. The leader took 0.6 of a core and sent 21 MB/s at 3.6 M messages a second, so nothing central was near a limit.
+**450 brokers did both.** [The table](scale-of-0.4.md#do-hundreds-of-brokers-work) is of 516c06e5. The leader took 0.6 of a core and sent 21 MB/s at 3.6 M messages a second, so nothing central was near a limit.
 The p99 doubles from 48 brokers to 450. The larger cluster's machines were busier at the same rate, 83% against 68%, with more of their time stolen, and the wait for ordering grew from 10 to 18 ms as rounds are paced by the cluster's size.
 Live nodes were declared dead 53 times while they started on their one core, and 12 times under load. Each joined again. Five seconds after the rack's loss the lead changed hands once unasked, which cost 520 ms.
 

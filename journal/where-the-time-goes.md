@@ -105,3 +105,46 @@ Counted afterwards in the simulator, with eight brokers, six relays, 1,536 publi
 A writer probed each replica, again and again, once it had owed a sync for 10 ms. At full size storing took 31, which would explain the 1,100 packets a second that brokers sent each other beyond the least.
 It now does so beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster. This has not been run on separate machines.
 The rest is near one frame for each batch and peer, so only fewer peers or a wait could cut it.
+
+## Ten minutes at full size
+
+The same layout at 457f2cad2, with `--drain 30 --rates 600000:15,1200000:10,1500000:600`. Two brokers were killed at 90 s, a relay at 150, a shard's owner at 210 and the leader at 450. One broker's disk was held to 30 MiB/s from about 320 to 350 s.
+These hosts were weaker: the brokers' links allowed 3.4 and 3.7 M/s in two probes, and the median machine lost 12 to 21% of its processors. A first try carried 2.0 M of 2.2 M offered, or 59% of the links, and was ended there to lower the long step's rate.
+
+All 931 M messages were acknowledged and read, and 3,720 M deliveries had no violation. **But 3.7 M deliveries, a thousandth, were never made.** Readers on seven of 75 clients fell behind the 20 s of log that were kept, and were told.
+
+| | Measured | The limit | Ratio |
+| --- | --- | --- | --- |
+| Most messages a second | 2.0 M | 3.4 M, by the links | 1.7 |
+| The usual ack at 1,500,000/s | 63 ms | 17 ms: ten hops of half of 3.2 ms, two syncs and 64 KiB over two links | 3.7 |
+
+| Phase, ms | Usual / slowest 1% | Half / 90% / last machine | Why the last was last |
+| --- | --- | --- | --- |
+| Storing three copies | 15 / 67 | 17 / 20 / 32 | A slower machine: 43% stolen |
+| Ordering, seen from the broker | 31 / 238 | 40 / 46 / 50 | 29% stolen, and the slow disk |
+| Of that, the shard's commit | 19 / 85 | 23 / 35 / 35 | A sequencer that was listed as slow four times |
+| **Send to ack** | **63 / 321** | 275 / 364 / 826 | Not a starved client. Not traced |
+| **Send to delivery** | **73 / 3,486** | 500 / 6,046 / 13,976 | Readers that stayed behind: see below |
+
+| Role | Computing in Weft | Sending, and all else | Stolen | Waiting | Disk busy |
+| --- | --- | --- | --- | --- | --- |
+| Brokers | 17% | 35% | 13% | 35% | 51% |
+| Relays | 11% | 21% | 17% | 51% | |
+| Clients | 11% | 21% | 15% | 53% | |
+| Sequencers | 10% | 21% | 13% | 55% | |
+
+In the median client, each minute's usual second had an ack p99 of 95 to 154 ms, and a delivery p99 of 123 to 206. So no minute met both bounds in all clients.
+
+| In the three seconds from | The slowest ack, in the usual client / the one at 90% | Delivery |
+| --- | --- | --- |
+| Two brokers are killed | 249 / 368 | 298 / 950 |
+| A relay | 253 / 346 | 295 / 2,133 |
+| A shard's owner | 337 / 423 | 465 / 1,835 |
+| The slow disk, over its half minute | 237 / 311 | 315 / 672 |
+| The leader | 544 / 602 | 928 / 1,554 |
+
+### What stands in the way now
+
+**Storing is no longer the larger wait, at this rate.** Ordering is, and four sequencers that share their hosts carry it. Five running nodes were declared dead during the step, and the lead moved twice from voters that had become slow.
+
+**The tail of deliveries is [a few readers that stay behind](bugs/readers-stay-behind-on-uneven-relays.md) for minutes.** Heads gathered 1.21 bytes for each one published, down from 1.64.

@@ -23,6 +23,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [too-old-conditions-refused-slowly](too-old-conditions-refused-slowly.md) | Where the voters are far apart, conditions that are too old are refused at about one a second |
 | [old-lone-voter-starts-own-root](old-lone-voter-starts-own-root.md) | After f was raised from 0, the old voter on a disk image from before starts a root of its own if no other node reaches it |
 | [lost-rack-stalls-450-brokers](lost-rack-stalls-450-brokers.md) | On 450 busy brokers, a lost rack stalls publishers for seconds |
+| [readers-stay-behind-on-uneven-relays](readers-stay-behind-on-uneven-relays.md) | Among 64 uneven relays, some readers stayed 10 s behind for minutes |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |

@@ -1,0 +1,12 @@
+# Among 64 uneven relays, some readers stayed 10 s behind for minutes
+
+**Open.** They pass over nothing untold. Those that fell behind the log's start got `TrimmedException`.
+
+**What to do.** Keep minutes of log, and give relays equal links.
+
+**How it showed.** In [ten minutes at full size](../where-the-time-goes.md#ten-minutes-at-full-size), 13 of 75 client machines had deliveries over 2 s late for half a minute or more, and up to 196 s in all.
+Those clients had good links and were under 60% busy where we looked. The five weakest relays had links of 66 to 96 MB/s, against a usual 229, and the weakest sent 59.
+
+**Cause.** Not traced. The run did not record which head served whom. A crowd that is behind may stay at a head whose link has no room for it to gain.
+
+**Test.** None, since the simulator has not shown it.
