@@ -41,3 +41,44 @@ Cost is CPU seconds for a delivered GB, as servers + clients, on 32 cores with J
 
 **Wrong guesses.** We set out to hold pushes back longer, and found that they were held far too long already. We also expected commits to multiply the root's rounds, but those are paced to 500 a second, which `members` and `by-topic` reach with no reader.
 
+## The result
+
+Three runs in turn with c8f3c50e, on 32 cores with JDK 25, in the order in which they ran. No finished load had a violation. **Every target for cost is missed.**
+The first three rows are of 2dbc380ba, with `bench/readers 'members rate=50000,150000 prime=16 warmup=4 seconds=4' 'full prime=10 warmup=3 seconds=4'`. The host was busy in the first two rounds.
+
+| Load | 0.5: cost | Delivery p99, ms | Now: cost | p99 | Ratio of medians | Target | The limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `full` | 2.6 + 4.0, 2.3 + 3.7, 2.2 + 3.6 | 40, 29, 34 | 1.5 + 1.6, 1.4 + 1.6, 1.3 + 1.5 | 18, 17, 18 | 0.50 | 0.35 | 0.6 + 0.6 |
+| `members`, 50,000/s | 6.5 + 5.1, 5.0 + 5.8, 5.8 + 6.1 | 4,919, 2,282, 4,215 | 3.3 + 3.7, 3.6 + 4.0, 3.3 + 3.6 | 18, 22, 18 | 0.60 | 0.35 | 1.0 + 1.2 |
+| `members`, 150,000/s | Not run | | 1.7 + 1.9, 2.7 + 2.4, 1.7 + 2.1 | 340, 4,104, 20.1 | | A p99 of 20 | |
+| `by-topic`, 200,000/s | Carried 130,000, 4.7 + 5.4, 4.4 + 5.1 | 4,403, 77, 93 | 4.9 + 3.7, 5.5 + 3.7, 5.6 + 3.8 | 77, 37, 37 | 0.93 | 0.45 | 1.0 + 1.2 |
+
+The second run at 150,000/s carried 145,000, and its readers had not all caught up when it ended.
+`by-topic` and the loads below are of 7f91675a8. **To save time, three clusters ran side by side,** each with its own cores and loopback, so they disturbed each other. The host all but stopped 0.5's first run, which the ratios leave out.
+
+| Load | Cores | 0.5 | Now | Target |
+| --- | --- | --- | --- | --- |
+| `by-topic rate=200000 prime=12 warmup=4 seconds=4` | 20 | Above | | |
+| `late prime=12 warmup=24 seconds=10`: seconds gained in each | 8 | -1.0, -0.7, -0.1 | -0.4, 0.1, 0.8 | 3. **Missed** |
+| The others' delivery p99 meanwhile, against the usual | | 1.5, 1.4, 2.2 | 8.6, 2.5, 2.3 | 1.5. **Missed** |
+| `compressed rate=20000 prime=12 warmup=2 seconds=4`: bytes sent for each | 8 | 0.28, 0.29 | 0.29, 0.30, 0.31 | 1.2 times. Met |
+| Its cost, and its median in ms | | 3.9, 4.1; 2.8, 3.3 | 3.1, 3.2, 2.8; 6.3, 6.3, 5.5 | |
+| `one rate=6400 prime=60 warmup=4 seconds=12`: median delivery, ms | 4 | 2.3, 2.8 | 2.9, 3.0, 2.6 | Within 0.3. **Not shown** |
+| Of that, after the acknowledgement | | 0.3, 0.4 | 0.3, 0.4, 0.3 | |
+
+Late readers [gained 3.3 and 4.6 s a second](where-reading-time-goes.md#what-each-change-gains) with a whole machine, before these changes. They yield to delayed publishers, which may explain the fall on eight cores, but no run has told the two apart.
+The cost of one reader was lost in the noise at that rate. The time ran out before `many-topics` in all six runs. `by-topic` at 400,000/s, and Kafka's consumers beside 0.5, were not run again.
+
+**So the ratios have hardly moved,** from 0.51, 0.63 and 0.83 on other hosts. Pushes that are on time cost some of what fewer wake-ups save. The p99 of `members` is 18 to 22 ms, and was 21 to 29.
+
+## What stands in the way
+
+| Cause | The measurement |
+| --- | --- |
+| Frames. A p99 of 20 ms needs 100 a second for each reader | Under `full`, a sending loop takes about 70 µs for each, and a poller 115. A program with no library takes 49 and 51. That floor alone is a fifth of 0.5's cost, and more than the servers' target |
+| Cold code | `members` cost 6.6 in its first step, and 5.2 two minutes later. The runs above are first steps. 0.5 was not measured warm |
+| Single messages pass through a head one by one | Under `by-topic` heads take 1.0 cores, or 5 µs a message, the index 0.65, and pushes 0.5. Sending and selecting take 2.1. So its servers are dearer than 0.5's, and only its clients are cheaper |
+| Commits and heartbeats | The loops that pass them on take 0.4 cores for 4,300 a second |
+| Publishing, at the higher rates | The ack p99 alone is 14 to 20 ms under `by-topic` at 200,000/s |
+
+The next thing to try is a block that lies sorted by topic, so that a reader of one topic gets a range of it with no copy and no selecting.

@@ -18,6 +18,8 @@ The limit below is 100 such frames a second for each reader. It leaves out gathe
 
 ## The result
 
+[A later page](fewer-wake-ups-for-readers.md#the-result) has newer figures.
+
 `bench/readers 'many-topics prime=8 warmup=4 seconds=5' 'full prime=8 seconds=5'`, three runs of each release in turn. The first pair and 0.5's second run had a busy host.
 **The new code still had the rarer echoes, which were taken back afterwards.** They saved about 7%.
 
