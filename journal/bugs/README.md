@@ -69,6 +69,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [lead-churns-on-450-brokers](lead-churns-on-450-brokers.md) | On 450 brokers, every new leader stalled as it began, and the lead never settled |
 | [starved-shard-starts-again](starved-shard-starts-again.md) | On starved machines, a shard whose owner stalled for seconds got a new generation |
 | [kafka-commit-after-switch-fatal](kafka-commit-after-switch-fatal.md) | After a switch, a Kafka group's commit at the old primary was told that its offsets were too large |
+| [kafka-consumer-stalls-at-archived-hole](kafka-consumer-stalls-at-archived-hole.md) | A Kafka consumer of a kept topic stalled at a promotion's hole once that was trimmed |
 | [http-at-start-gets-binary-frame](http-at-start-gets-binary-frame.md) | An HTTP request in a node's first moments was answered with a binary frame |
 | [reader-reconnects-without-pause](reader-reconnects-without-pause.md) | In an outage, one reader opened over 100 connections a second |
 | [groups-list-waits-for-each-group](groups-list-waits-for-each-group.md) | `weft groups list` took 47 s for 59,000 groups |
@@ -894,6 +895,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | --- | --- |
 | [audit-excuses-untold-trims](testing/audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
 | [fixes-without-tests](testing/fixes-without-tests.md) | Three fixes had no test |
+| [simulated-listener-closes-at-recovery](testing/simulated-listener-closes-at-recovery.md) | Open: the simulated listener for producers stops for good at a recovery |
 | [writers-move-after-a-loss](testing/writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
 ### Upgrades

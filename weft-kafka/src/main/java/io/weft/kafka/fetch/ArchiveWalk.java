@@ -2,6 +2,7 @@ package io.weft.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.client.KafkaArchive;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Futures;
@@ -128,29 +129,32 @@ final class ArchiveWalk<P extends Partition> {
         int bytes = context.unsent().isHalfSpent()
                 ? LEAST_BYTES
                 : Math.max(LEAST_BYTES, Math.min(MOST_BYTES, owner.roomBytes(partition)));
-        Block block = new Block(from, EVERYTHING, context.loop().allocator().directBuffer(bytes), 1);
+        ByteBuf buffer = context.loop().allocator().directBuffer(bytes);
+        Block[] block = {new Block(from, EVERYTHING, buffer, 1)};
         LongStream.Builder offsets = LongStream.builder();
         boolean[] isFull = {false};
         context.unsent().take(bytes);
-        // A block's positions are numbered from its first.
-        long to = Math.min(partition.until, from + Integer.MAX_VALUE / 2);
         return new KafkaArchive(context.log(), partition.topic, partition.name.partition())
-                .read(from, to, bytes, (message, offset) -> {
-                    isFull[0] = isFull[0] || !block.add(message);
+                .read(from, partition.until, bytes, (message, offset) -> {
+                    if (block[0].count() == 0) {
+                        // A block spans fewer positions than the hole that a promotion leaves.
+                        block[0] = new Block(message.position(), EVERYTHING, buffer, 1);
+                    }
+                    isFull[0] = isFull[0] || !block[0].add(message);
                     offsets.add(offset);
                 })
                 .thenApply(end -> {
                     if (!ended.isDone()) {
-                        partition.pass(block, offsets.build().toArray());
+                        partition.pass(block[0], offsets.build().toArray());
                     }
                     return end;
                 })
                 .whenComplete((end, thrown) -> {
-                    block.release();
+                    block[0].release();
                     context.unsent().giveBack(bytes);
                 })
                 .thenCompose(end -> {
-                    if (ended.isDone() || block.count() > 0) {
+                    if (ended.isDone() || block[0].count() > 0) {
                         return completedFuture(null);
                     }
                     return end > from && end < partition.until ? read(partition, end) : leaveAt(partition, end);
