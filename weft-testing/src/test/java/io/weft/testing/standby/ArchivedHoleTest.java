@@ -30,9 +30,14 @@ class ArchivedHoleTest {
         after.admin().trim(last + 1);
         sites.world.run(ofSeconds(10));
         sites.west.awaitStatus("the log is trimmed", report -> report.start() > last);
-        sites.world.network().intercept(frame -> frame.service() == Service.ARCHIVE ? Verdict.delay(ofMillis(5)) : Verdict.DELIVER);
+        sites.world
+                .network()
+                .intercept(frame -> frame.service() == Service.ARCHIVE ? Verdict.delay(ofMillis(5)) : Verdict.DELIVER);
 
         assertThat(Sites.offsets(sites.west, "kept").stream().map(SimFetching.Seen::position))
-                .containsExactlyElementsOf(LongStream.concat(LongStream.range(0, 5), LongStream.rangeClosed(last - 4, last)).boxed().toList());
+                .containsExactlyElementsOf(
+                        LongStream.concat(LongStream.range(0, 5), LongStream.rangeClosed(last - 4, last))
+                                .boxed()
+                                .toList());
     }
 }
