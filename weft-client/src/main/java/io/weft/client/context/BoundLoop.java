@@ -163,14 +163,15 @@ public final class BoundLoop implements Loop {
 
         @Override
         public void onWelcome(History met) {
+            // An old primary has another history than the cluster that was promoted, so it must not settle the client's.
+            if (binding.history().equals(History.FIRST_MET) && leaveForPrimary()) {
+                return;
+            }
             if (binding.meet(met) && !binding.ended().isDone()) {
                 if (primary == null && met.isKnown() && binding.history().isKnown()) {
                     binding.keepToPrimary();
                 }
-                if (primary != null && leaves.test(primary)) {
-                    Objects.requireNonNull(connection).close();
-                    onClose(Pairing.refusal(primary.addresses()));
-                } else {
+                if (!leaveForPrimary()) {
                     receiver.onWelcome(met);
                 }
                 return;
@@ -180,6 +181,16 @@ public final class BoundLoop implements Loop {
             Objects.requireNonNull(connection).close();
             onStranger.accept(message);
             onClose(new Failure(Failure.Code.UNAVAILABLE, message));
+        }
+
+        /** Returns whether it has closed the connection, because the client takes no answer from this cluster. */
+        private boolean leaveForPrimary() {
+            if (primary == null || !leaves.test(primary)) {
+                return false;
+            }
+            Objects.requireNonNull(connection).close();
+            onClose(Pairing.refusal(primary.addresses()));
+            return true;
         }
 
         @Override

@@ -152,6 +152,11 @@ final class Copies {
         return member != null && member.up() && member.has(Role.BROKER);
     }
 
+    /** Whether every closed segment has a copy that counts. */
+    boolean hasOneOfEach() {
+        return segmentsWhere(nodes -> counting(nodes).isEmpty()) == 0;
+    }
+
     long segmentsWhere(Predicate<IntList> holders) {
         return closed.groups().stream()
                 .filter(group -> holders.test(group.nodes))

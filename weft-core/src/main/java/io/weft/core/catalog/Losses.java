@@ -77,7 +77,7 @@ public final class Losses {
 
     /** Whether every closed segment has a copy that its broker has found since it started. */
     public boolean areAllHeld() {
-        return copies.segmentsWhere(nodes -> copies.counting(nodes).isEmpty()) == 0
+        return copies.hasOneOfEach()
                 && unsettled().isEmpty();
     }
 

@@ -232,6 +232,11 @@ public final class MirroredSegments {
         }
     }
 
+    /** Whether every closed segment has a copy that a running broker has found since it started. */
+    public boolean hasCopyOfEach() {
+        return copies.hasOneOfEach();
+    }
+
     /** Whether a closed segment of another cluster is the same here, for good. */
     public boolean shares(Row row) {
         long id = row.segment.id();

@@ -191,6 +191,7 @@ final class CutSource {
         if (parting == null || parting.pair() != ask.pair()) {
             throw invalid("it is not a promoted standby of this cluster");
         }
+        requireCopyable();
         Role role = pair.partner().role();
         String obstacle = "";
         if (!parting.begun().equals(pair.history())) {
@@ -201,6 +202,9 @@ final class CutSource {
             obstacle = "the promoted cluster only serves readers now: switch back to it, and detach its standby";
         } else if (role == Role.PRIMARY) {
             obstacle = "the new primary has another standby: run `weft admin detach` on the new primary";
+        } else if (!pair.segments.hasCopyOfEach()) {
+            obstacle = "the new primary has no copy of some segments on its running brokers, and this cluster's may be the last:"
+                    + " see its `weft status`";
         }
         Lineage lineage = Objects.requireNonNull(root.view().fact(Lineage.class));
         return new Successor(parting, lineage, pair.self().addresses(), obstacle);

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Internals;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.StandbyAdmin;
@@ -263,6 +264,72 @@ class FailbackTest {
         meet();
 
         assertRefused(east, ofTheOld ? "has been recovered" : "has begun another history");
+    }
+
+    @Test
+    void itIsRefusedWhileTheNewPrimaryLacksASegmentThatOnlyTheOldOneMayHave() throws IOException {
+        start(10);
+        publishBulk();
+        part();
+        meet();
+        SortedMap<Long, String> kept = sites.readAll(east);
+        west.machines().forEach(SimMachine::kill);
+        List<SimDisk.Backup> whole =
+                west.machines().stream().map(machine -> machine.disk().backUp()).toList();
+        List<Long> ids = new ArrayList<>(
+                new TreeSet<>(StoredCopies.on(west.machine(1).disk()).keySet()));
+        for (SimMachine machine : west.machines()) {
+            StoredCopies.lose(machine.disk(), ids.subList(ids.size() / 2, ids.size() / 2 + 3));
+        }
+        west.ids().forEach(west::start);
+        west.awaitStatus("it has found the loss", report -> report.waitingFor().contains("lost all their copies"));
+
+        assertRefused(east, "has no copy of some segments");
+        assertThat(sites.readAll(east)).hasSize(BULK).isEqualTo(kept);
+
+        west.machines().forEach(SimMachine::kill);
+        west.ids().forEach(node -> west.machine(node).disk().restore(whole.get(node - 1)));
+        west.ids().forEach(west::start);
+        west.awaitHealthy();
+        failBack();
+    }
+
+    @Test
+    void itIsRefusedWhileTheNewPrimaryHasStoppedForARollback() {
+        start(11);
+        publishBulk();
+        part();
+        meet();
+        List<Integer> voters = List.copyOf(west.ids());
+        List<SimDisk.Backup> before =
+                west.machines().stream().map(machine -> machine.disk().backUp()).toList();
+        int witness = west.addNode("broker,sequencer");
+        west.start(witness);
+        west.awaitHealthy();
+        sites.publish(west.await(sites.client(west).publisher().openAsync()), "orders", 0, 5);
+        west.machine(witness).expectHalt();
+        voters.forEach(node -> west.machine(node).kill());
+        voters.forEach(node -> west.machine(node).disk().restore(before.get(node - 1)));
+        voters.forEach(west::start);
+        west.awaitStatus("it has found the rollback", report -> report.waitingFor().contains("rolled back"));
+
+        assertRefused(east, "has stopped for a rollback");
+        assertThat(sites.readAll(east)).hasSize(BULK);
+    }
+
+    @Test
+    void aNewClientOfBothClustersUsesTheNewPrimaryWhileTheOldOneHasYetToFailBack() {
+        start(12);
+        publishBulk();
+        part();
+        meet();
+        List<String> both = Stream.concat(east.addresses().stream(), west.addresses().stream())
+                .toList();
+        for (int i = 0; i < both.size(); i++) {
+            Weft client = Internals.on(List.of(east.clientMachine("both" + i).newLoop()), both);
+            long position = sites.publish(east.await(client.publisher().openAsync()), "orders", i, 1);
+            assertThat(sites.readAll(west)).containsEntry(position, "orders " + i);
+        }
     }
 
     @Test
