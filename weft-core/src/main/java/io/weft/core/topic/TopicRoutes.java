@@ -19,7 +19,9 @@ import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;
 import io.weft.core.topic.TopicRegistry.EditTopics;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
 import io.weft.core.view.Tree;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Backoff;
@@ -52,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 public final class TopicRoutes {
     private static final int DESCRIBED_AT_ONCE = 64;
     private static final int MOST_ASKED_BY_NAME = 32;
+
+    private static final Failure NOT_COPIED =
+            new Failure(Failure.Code.UNAVAILABLE, "this standby has not finished its first copy: see `weft status`");
 
     private final Settings own;
     private final EarlierFloors floors = new EarlierFloors();
@@ -165,6 +170,9 @@ public final class TopicRoutes {
     private void page(Cluster cluster, AskTopics ask, Consumer<Page> onPage, Consumer<Failure> onFailure) {
         if (ask.version() > 0 || TopicRegistry.isAdopted(cluster.view())) {
             cluster.askRoot(ask, onPage, onFailure);
+            return;
+        } else if (Partner.in(cluster.view()).role() == Pairing.Role.STARTING) {
+            cluster.loop().execute(() -> onFailure.accept(NOT_COPIED));
             return;
         }
         Consumer<Failure> onRefused = failure -> {

@@ -14,10 +14,13 @@ import io.weft.client.Transaction;
 import io.weft.client.Weft;
 import io.weft.core.store.StoredCopies;
 import io.weft.core.view.Partner;
+import io.weft.node.http.SimCall;
+import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching;
 import io.weft.testing.sim.SimDisk;
@@ -330,6 +333,29 @@ class FailbackTest {
             long position = sites.publish(east.await(client.publisher().openAsync()), "orders", i, 1);
             assertThat(sites.readAll(west)).containsEntry(position, "orders " + i);
         }
+    }
+
+    @Test
+    void untilItsFirstCutAReaderIsToldToTryAgainAndAPublisherToGoElsewhere() {
+        sites = new Sites(13);
+        SimHttp http = new SimHttp(sites.east);
+        sites.start();
+        east = sites.east;
+        west = sites.west;
+        sites.publish(east.await(sites.client(east).publisher().openAsync()), "orders", 0, 1);
+        part();
+        meet();
+        sites.dropIf(frame -> frame.type() == FrameType.BYTES);
+        Supervisor.failBack(east, sites.client(east));
+        sites.world.run(ofSeconds(5));
+
+        SimCall read = http.get(1, "/v1/messages?topic=orders");
+        SimCall post = http.post(1, "/v1/messages?topic=orders", "{\"value\":\"v\"}\n");
+        sites.world.run(ofSeconds(1));
+        assertThat(post.status()).isEqualTo(400);
+        sites.world.run(ofSeconds(40));
+        assertThat(read.status()).isEqualTo(503);
+        assertThat(read.answer().toString()).contains("first copy");
     }
 
     @Test
