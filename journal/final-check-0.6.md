@@ -62,3 +62,30 @@ Conditions that are too old are refused slowly, eight reads by key at a time. In
 | 60072 | A topic was deleted as empty, and the check missed its only message. That was a tombstone of 23 s, which had to stay for 3 s and which the log had trimmed | The seed passes, on the same course |
 
 A reading of the last changes to the root leader's work and to Kafka's late requests found [one fault in the order of repairs](bugs/last-copies-wait-for-repair-round.md), which is fixed.
+
+## Failing back
+
+A tester who did not write it held [its promises](../docs/standby.md#fail-back) against real processes at b4963053, on a machine with a load of about 135.
+
+| Run | Checked |
+| --- | --- |
+| Five failbacks between clusters of four and three nodes, under HTTP and Kafka's transactions. The standby was promoted beside a live primary. A broker was down or paused, both leaders or all nodes were killed during the first copy, or a disk was emptied after it | The tail is exactly what the new primary lacks. Each of 11,469 acknowledgements and 1,380 transactions is in the log or a tail, once. Every node of the old primary reads the same log |
+| One node at each site, with compacted, kept, expired and deleted topics, trims, commits, names, idempotency keys, conditions and seven shards | Nothing that the old primary did alone outlives the failback and a switch |
+| Kafka's clients that ran through it all | Producers are fenced, no transaction commits in part, and a consumer is told of the truncation |
+| TLS, through `weft cluster up` | No revoked user comes back, nor the first admin, nor a user that only the old primary had |
+| A disk that the tail had filled, and backups from before and after | It copies 80 of 160 MB. The old backup's folder is refused, and a new backup restores |
+
+| Failure | Now |
+| --- | --- |
+| [Failing back dropped the last copy of 40 messages, or the only good log](bugs/failback-drops-the-last-copy.md) | Fixed |
+| [A new client with both clusters' addresses failed](bugs/client-of-both-keeps-to-old-primary.md) | Fixed |
+| [A read before the first cut got 400](bugs/standby-small-faults.md) | Fixed |
+| Kafka's reads of kept topics stalled for 5 to 7 s at the promotion's hole, and one read timed out after 60 s | Not traced here. A record of a promotion alone showed such stalls too |
+| kcat once got no metadata within its 5 s | Not traced. That run's next three rounds did not show it, and later runs allowed 20 s |
+| HTTP got a binary frame in a node's first moments | Not particular to failing back |
+| The two sites once gave different messages of a compacted topic | The check's fault: compaction ran between its two reads |
+
+The scripts of the first two behave after the fixes, and the third was checked in the simulator. Two runs met their own time limits and were run again: the one with the read that timed out, and one more failback of the first row, in which all nodes were killed.
+The tail lacks what the old primary had itself trimmed, compacted or deleted. The command prints both counts, and does not explain the difference.
+
+Not covered: power cuts, f = 2, long round trips, logs over 400 MB, running Java and Python clients, quotas, systemd and Kubernetes, and a recovery after a failback. A new primary with an object store was not staged, since its nodes refuse one while they have `follow`.

@@ -163,7 +163,8 @@ public final class BoundLoop implements Loop {
 
         @Override
         public void onWelcome(History met) {
-            // An old primary has another history than the cluster that was promoted, so it must not settle the client's.
+            // An old primary has another history than the cluster that was promoted, so it must not settle the
+            // client's.
             if (binding.history().equals(History.FIRST_MET) && leaveForPrimary()) {
                 return;
             }

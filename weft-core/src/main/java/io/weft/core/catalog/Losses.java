@@ -77,8 +77,7 @@ public final class Losses {
 
     /** Whether every closed segment has a copy that its broker has found since it started. */
     public boolean areAllHeld() {
-        return copies.hasOneOfEach()
-                && unsettled().isEmpty();
+        return copies.hasOneOfEach() && unsettled().isEmpty();
     }
 
     /** Whether a segment has a holder that is up. */

@@ -203,8 +203,9 @@ final class CutSource {
         } else if (role == Role.PRIMARY) {
             obstacle = "the new primary has another standby: run `weft admin detach` on the new primary";
         } else if (!pair.segments.hasCopyOfEach()) {
-            obstacle = "the new primary has no copy of some segments on its running brokers, and this cluster's may be the last:"
-                    + " see its `weft status`";
+            obstacle =
+                    "the new primary has no copy of some segments on its running brokers, and this cluster's may be the last:"
+                            + " see its `weft status`";
         }
         Lineage lineage = Objects.requireNonNull(root.view().fact(Lineage.class));
         return new Successor(parting, lineage, pair.self().addresses(), obstacle);

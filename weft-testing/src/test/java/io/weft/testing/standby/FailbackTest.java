@@ -17,10 +17,10 @@ import io.weft.core.view.Partner;
 import io.weft.node.http.SimCall;
 import io.weft.node.http.SimHttp;
 import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching;
 import io.weft.testing.sim.SimDisk;
@@ -314,7 +314,8 @@ class FailbackTest {
         voters.forEach(node -> west.machine(node).kill());
         voters.forEach(node -> west.machine(node).disk().restore(before.get(node - 1)));
         voters.forEach(west::start);
-        west.awaitStatus("it has found the rollback", report -> report.waitingFor().contains("rolled back"));
+        west.awaitStatus(
+                "it has found the rollback", report -> report.waitingFor().contains("rolled back"));
 
         assertRefused(east, "has stopped for a rollback");
         assertThat(sites.readAll(east)).hasSize(BULK);
