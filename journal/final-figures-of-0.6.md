@@ -43,3 +43,10 @@ This is the main job, from [a trace](stalls-of-single-messages.md) of 62256c86b 
 | 0.8 of 0.5's median | 0.88 | Two syncs in a row, and the wait for an epoch | The table above |
 | `single`, 450,000/s | 300,000/s is at the edge | Lanes that are 78% busy make each hold-up several times as long | [The stalls](stalls-of-single-messages.md#the-stalls) |
 | `own-connections`, 1.3 times 0.5's rate | Neither holds 300,000/s | A system call or two for each message | [18 µs a message](lanes-for-a-crowd.md#the-cause) |
+
+## Not measured
+
+No run had 20 GB of files, and the peak was not taken again.
+
+The first working version, 8f1126a, met this one only once, with everything on four cores of an overloaded machine. There it did better, which says little at that noise.
+At 100,000/s it had 37 / 116 ms on 3.4 cores, against 44 / 147 on 3.1. It peaked at 254,000/s, against 205,000. On a quiet machine it once had [17 / 38 ms on 7.8 cores](main-job.md#the-light-load-and-the-peak-of-04) at 500,000/s.

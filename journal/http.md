@@ -83,5 +83,5 @@ So bodies of 4 KiB or more are now parsed by up to four other threads, and ASCII
 | 100 bytes in batches of 640, on one machine | 804,000/s | 1,063,000/s |
 | 1 KiB in batches of 64, on two machines, so only a hint | 230,000/s | 279,000/s |
 
-The two changes were not timed apart. The loop is still 64 to 79% busy: 25 to 41% of that is the kernel, about a sixth builds batches, and the rest is spread thinly.
+The two changes were not timed apart. The loop is still 64 to 79% busy: 25 to 44% of that is the kernel, about a sixth builds batches, and the rest is spread thinly.
 Several loops would be the next step. They were not built, since a user with connections on all of them would get several shares.

@@ -31,11 +31,11 @@ The sleeper was late in only one stall, but for a host that took processors away
 **The wrong guess** was that there is one cause. Without the pauses the p99 stays, and without the disk too.
 Smaller segments for the epoch log, no evacuation and no deletions are switches in the patch. Their run fell on the host that lost processors, and shows nothing. Keeping freed chunks was not tried under this load.
 
-What stands in the way is the lanes' cost. In a profile 43% of it is the kernel's sending, receiving and waking, 7% checksums, and 6% copies. No other method has over 4%.
+What stands in the way is the lanes' cost. In a profile 43% of it is the kernel's sending, receiving and waking, 7% checksums, and 6% copies. No other method has over 5%.
 
 ## The files
 
-| MB on a broker, in the main job | 500,000/s | 700,000/s | With quicker trims | With a retention of 268 |
+| MB on a broker, in the main job | 500,000/s | 700,000/s | That, with quicker trims | That, with a retention of 268 |
 | --- | --- | --- | --- | --- |
 | Closed segments, before and after a trim | 649, 566 | 709, 587 | 592, 553 | 423, 324 |
 | Spare extents, on average | 292 | 206 | 244 | 120 |
