@@ -62,6 +62,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [failback-done-but-refused](failback-done-but-refused.md) | A failback that had been made was reported as refused |
 | [last-copies-wait-for-repair-round](last-copies-wait-for-repair-round.md) | In a large cluster, segments with one copy left waited for all other repairs |
 | [kafka-late-beginning-hides-commit](kafka-late-beginning-hides-commit.md) | A held beginning had an abort confirmed after its commit |
 | [kafka-late-opening-fences-own-producer](kafka-late-opening-fences-own-producer.md) | A held `InitProducerId` fenced the producer that its repeat had opened |

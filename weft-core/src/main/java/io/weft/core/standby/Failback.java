@@ -2,6 +2,7 @@ package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.history.Rewinds;
 import io.weft.core.history.Rollback;
 import io.weft.core.host.Steps;
 import io.weft.core.root.Leadership;
@@ -63,6 +64,12 @@ final class Failback {
 
     /** Begins an attempt unless one runs, and tells the outcome of each once. */
     FailbackState onAsk(FailBack ask) {
+        ClusterView view = pair.root.view();
+        if (ask.goes() && pair.partner().role() == Role.STARTING && Rewinds.in(view) > 0) {
+            // The nodes stopped before they could answer, and the caller has asked on.
+            return new FailbackState(
+                    new FailbackPlan(pair.partner().addresses(), pair.root.end(), view.start(), pair.root.end()));
+        }
         if (attempt == null || (attempt.outcome.isDone() && attempt.goes != ask.goes())) {
             attempt = begin(ask.goes());
         }

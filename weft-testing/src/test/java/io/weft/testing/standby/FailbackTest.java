@@ -120,6 +120,24 @@ class FailbackTest {
     }
 
     @Test
+    void aCallThatReachesTheRestartedNodesBeforeTheirFirstCopySucceeds() {
+        start(9);
+        part();
+        meet();
+        east.ids().forEach(node -> Supervisor.watch(east, node));
+        sites.client(east).admin().standby().failBack();
+        sites.world.runUntil(
+                "a node stops", ofSeconds(10), () -> !east.machines().stream().allMatch(SimMachine::isRunning));
+        sites.separate();
+        sites.world.run(ofSeconds(3));
+
+        east.await(sites.client(east).admin().standby().failBack());
+
+        sites.world.network().heal();
+        sites.awaitCaughtUp(east);
+    }
+
+    @Test
     void whatOnlyFewBrokersHaveIsCopiedAgain() {
         start(3, "broker");
         publishBulk();
