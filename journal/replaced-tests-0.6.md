@@ -175,3 +175,6 @@ Two faults of the product simulation were [found by new seeds](final-check-0.6.m
 | --- | --- |
 | `SimListener` | Its client kept to the first history that it met, and a real listener's has its node's. So after a recovery it was refused until the node restarted. It now has the real one's client |
 | `RemovalCheck` | It took the deletion of an empty topic for a loss if compaction had emptied it. A deleted topic's floor may now pass a message that the log has trimmed and that compaction may drop for every reader |
+
+`MissingCodecTest` once got a 200 where it expects a 503. Its first message could leave alone, and a batch that does not shrink is stored uncompressed, so that answer is right. A flush after the first message gives it every time.
+The publisher now lingers, so the first batch is full. The assertions are as they were.

@@ -34,8 +34,10 @@ class MissingCodecTest {
         Layout layout = new Layout().nodes(1).faults(0).port(0).set(1, "roles", "broker,sequencer,root,relay");
         try (LocalCluster cluster = LocalCluster.temporary(folder, layout.jvmOption(1, noFolder));
                 Weft weft = cluster.connect();
-                Publisher publisher =
-                        weft.publisher().compression(Compression.ZSTD).open()) {
+                Publisher publisher = weft.publisher()
+                        .compression(Compression.ZSTD)
+                        .linger(Duration.ofMinutes(1))
+                        .open()) {
             for (int i = 0; i < MESSAGES; i++) {
                 publisher.publish("packed", ("key-" + i).getBytes(), ("value-" + i).getBytes());
             }
@@ -48,7 +50,7 @@ class MissingCodecTest {
                 assertThat(count(weft.reader().useRelays(relayed))).isEqualTo(MESSAGES);
             }
             HttpResponse<String> refused = new HttpUser(cluster.node(1), "").get("topic=packed&count=1");
-            assertThat(refused.statusCode()).isEqualTo(503);
+            assertThat(refused.statusCode()).as(refused.body()).isEqualTo(503);
             assertThat(refused.body()).contains("cannot load");
             assertThat(cluster.node(1).isRunning()).isTrue();
         }
