@@ -45,21 +45,23 @@ Conditions that are too old are refused slowly, eight reads by key at a time. In
 
 ## New seeds
 
-100 seeds of the product simulation ran, of the 200 that were planned, since the machine had a load of 100 to 150. None found a fault of the product. Two failed by [faults of the simulation](replaced-tests-0.6.md#the-last-changes).
+162 seeds of the product simulation ran, of the 200 that were planned, since the machine had a load of 100 to 150. None lost a message. One found a false refusal, which is fixed. Three failed by faults of the simulation, of which [two are mended](replaced-tests-0.6.md#the-last-changes).
 
 | Simulation, from seed 60000 on | Commit | Seeds | Failed |
 | --- | --- | --- | --- |
 | The product | f88c66fa | 88 | 2 |
-| The product with failback, from 60086 on | 56b9cbe3, with those two faults mended | 14 | 0 |
-| Random faults | The same | 10 | 0 |
-| `--pair` | The same | 10 | 0 |
-| `--transactions` | The same | 9 | 0 |
-| `--kafka-transactions` | The same | 9 | 0 |
+| The product with failback, from 60086 on | 56b9cbe3, with the faults of 60039 and 60072 mended | 76 | 2 |
+| Random faults | The same | 44 | 0 |
+| `--pair` | The same | 43 | 0 |
+| `--transactions` | The same | 43 | 0 |
+| `--kafka-transactions` | The same | 43 | 0 |
 
 | Seed | What happened | Afterwards |
 | --- | --- | --- |
 | 60039 | After a recovery, a Kafka producer's opening timed out for eight minutes. The simulated listeners kept to the ended history, which real ones do not | The seed passes, but takes another course, with no recovery. So `TransactionalProducersTest.aListenerThatHasRunThroughARecoveryFencesOldProducersAndOpensNewOnes` stages the case. It timed out in the same way before the change |
 | 60072 | A topic was deleted as empty, and the check missed its only message. That was a tombstone of 23 s, which had to stay for 3 s and which the log had trimmed | The seed passes, on the same course |
+| 60124 | [A failback that had been made was reported as refused](bugs/failback-done-but-refused.md) | Fixed, and the seed passes |
+| 60154 | The primary raised a floor for `retention.time` 23 ms before its power was cut. The promoted standby had the floor before, and a reader got an expired message | **The seed still fails.** A standby lags by design, and the manual now says this of deletions. The simulation waits until it has every message, but still takes the primary's later removals as certain |
 
 A reading of the last changes to the root leader's work and to Kafka's late requests found [one fault in the order of repairs](bugs/last-copies-wait-for-repair-round.md), which is fixed.
 

@@ -167,6 +167,8 @@ Somebody other than its author read each change since 62256c86. Those that are n
 | Its standby's lost disks | It waits until every voter has its log before it wipes another | The old one was wrong: seed 20 wiped two of three voters. As strict within f, since the wipe still comes |
 | `PinnedSegmentsTest`, the three cases of a small transaction in every segment | New | Sound. They ask for the abort before any refusal, for none where it would free nothing, and for a publish afterwards |
 | `PinnedSegmentsTest.oldBytesBesideALongTransactionDoNotCountAsNew` | fedbf353 raised its turns from 100 to 150, and gave no reason | It hid no failure: 100 pass at that commit and now. **Both run now** |
+| `MissingCodecTest` | Its publisher lingers, so that the first message cannot leave alone and uncompressed | The old staging was wrong. As strict: the same assertions |
+| `FleetTest`, `OldConditionsTest` and `OwnZoneTest` | Stagings have moved into methods, and one expected failure passes | As strict: the same seeds and assertions |
 | The independent record's checker | Weft's and HTTP's readers may miss a message whose key has a later one in any partition, where that had to be in the same one | Outdated by [one history](one-history.md). A key's last message must still arrive, and the rule for Kafka's consumers is unchanged |
 
 Two faults of the product simulation were [found by new seeds](final-check-0.6.md#new-seeds). Only their author has read these changes.
