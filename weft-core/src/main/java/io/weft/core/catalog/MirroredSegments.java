@@ -119,13 +119,20 @@ public final class MirroredSegments {
 
     /** On a standby: the replicas of a segment that is not closed here, as far as they still run and may keep it. */
     public List<Member> liveReplicas(long segment) {
+        return replicas(segment, replica -> root.view().isUp(replica.node(), replica.incarnation()));
+    }
+
+    /** The same with those that have restarted. They probably have the bytes, but must confirm them again. */
+    public List<Member> likelyHolders(long segment) {
+        return replicas(segment, replica -> copies.counts(replica.node()));
+    }
+
+    private List<Member> replicas(long segment, Predicate<Replica> test) {
         SegmentInfo info = root.view().unclosedSegments().get(segment);
         return info == null
                 ? List.of()
                 : copies
-                        .membersOf(info.replicas().stream()
-                                .filter(replica -> root.view().isUp(replica.node(), replica.incarnation()))
-                                .toList())
+                        .membersOf(info.replicas().stream().filter(test).toList())
                         .stream()
                         .filter(member -> !member.draining())
                         .limit(root.faults() + 1L)

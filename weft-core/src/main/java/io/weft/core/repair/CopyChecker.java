@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
@@ -60,6 +61,16 @@ public final class CopyChecker {
 
     boolean isIntact(Closed segment) throws IOException {
         return !store.isOnFailedDisk(segment.id()) && intactEnd(segment.id(), 0, segment.length()) == segment.length();
+    }
+
+    /** The next run of undamaged records of a copy, which the caller releases. It is empty if there is none, or it cannot be read. */
+    ByteBuf readIntact(Closed segment, int offset) {
+        ByteBuf run = allocator.directBuffer();
+        try (Disk.Reader copy = store.readMedium(segment.id())) {
+            return run.writerIndex(StoredRecords.readRun(copy, run, segment.id(), offset, segment.length()));
+        } catch (IOException e) {
+            return run.clear();
+        }
     }
 
     /** Where the undamaged records that start at an offset end, up to a length. */

@@ -87,7 +87,7 @@ public final class Repairer {
         begin(order, null, reply);
     }
 
-    /** For a standby: copies a segment that is not closed, as far as it reaches now. The catalog is not told. */
+    /** For a standby: copies a segment that is not closed, as far as it reaches now. It fetches only what the old copy lacks. The catalog is not told. */
     public void rebuild(Closed segment, Fetcher source, Reply<Done> reply) {
         begin(
                 new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark(), 0),
@@ -125,11 +125,13 @@ public final class Repairer {
         /** How long the last step took to write and sync. */
         private long syncNs;
 
+        private boolean readsOldCopy;
         private boolean whole;
         private int reports;
 
         Task(StoreMessages.Repair order, @Nullable Fetcher source, RepairLoad load, Reply<Done> reply) {
             this.isClosed = source == null;
+            this.readsOldCopy = !isClosed;
             this.source = source == null ? fetcher : source;
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
             this.replaces = order.replaces();
@@ -188,6 +190,18 @@ public final class Repairer {
                 return;
             }
             long askedNs = loop.nowNs();
+            if (readsOldCopy) {
+                onDisk(bulkDisk, () -> checker.readIntact(segment, offset), records -> {
+                    readsOldCopy = records.isReadable();
+                    if (readsOldCopy) {
+                        write(copy, offset, records, askedNs);
+                    } else {
+                        records.release();
+                        fetch(copy, offset);
+                    }
+                });
+                return;
+            }
             Fetcher.Fetch fetch = source.fetchSome(
                     segment.id(),
                     offset,

@@ -81,6 +81,9 @@ final class SegmentCopier {
     /** The replicas of the present cut's unclosed segments. */
     private final Map<Long, List<Member>> growing = new HashMap<>();
 
+    /** Each broker's last order of this wave to make a copy again. They take turns, since it refuses one beside a large one. */
+    private final Map<Member, CompletableFuture<Done>> rebuilds = new HashMap<>();
+
     private long bytesLeft;
 
     SegmentCopier(Pair pair, Leadership leadership) {
@@ -168,6 +171,7 @@ final class SegmentCopier {
                 .filter(segment -> !root.view().unclosedSegments().containsKey(segment.id()))
                 .toList();
         List<Arrival> arrivals = new ArrayList<>();
+        rebuilds.clear();
         long bytes = wave.stream().mapToLong(this::missingBytes).sum();
         CompletableFuture<?> copied = (unknown.isEmpty()
                         ? completedFuture(new Done())
@@ -196,7 +200,7 @@ final class SegmentCopier {
         Map<Member, Long> growingBytes = new HashMap<>();
         Map<Row, List<Member>> placed = new LinkedHashMap<>();
         Comparator<Row> stickyFirst = Comparator.comparing(
-                row -> segments.liveReplicas(row.segment().id()).isEmpty());
+                row -> holders(row.segment().id()).isEmpty());
         for (Row row : wave.stream()
                 .sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row)))
                 .toList()) {
@@ -204,7 +208,7 @@ final class SegmentCopier {
             Map<Member, Long> loads = row.isClosed() ? allBytes : growingBytes;
             List<Member> replicas = Objects.requireNonNullElse(
                     segments.place(
-                            segments.liveReplicas(id).stream().filter(usable).toList(),
+                            holders(id).stream().filter(usable).toList(),
                             usable,
                             Comparator.<Member>comparingLong(
                                             member -> loads.getOrDefault(member, 0L) / LEAST_LOAD_BYTES)
@@ -218,6 +222,11 @@ final class SegmentCopier {
             }
         }
         return placed;
+    }
+
+    private List<Member> holders(long segment) {
+        List<Member> live = segments.liveReplicas(segment);
+        return live.isEmpty() ? segments.likelyHolders(segment) : live;
     }
 
     private CompletableFuture<Arrival> copy(Row row, List<Member> replicas, Source primary, boolean mayRebuild) {
@@ -253,7 +262,11 @@ final class SegmentCopier {
             } else if (!row.isClosed()) {
                 rebuilt.add(segment.id());
             }
-            return call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(receive), segment);
+            CompletableFuture<Done> turn = rebuilds.getOrDefault(broker, completedFuture(new Done()));
+            CompletableFuture<Done> made = turn.thenCompose(
+                    done -> call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(receive), segment));
+            rebuilds.put(broker, made);
+            return made;
         });
     }
 
