@@ -287,6 +287,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [standby-small-faults](standby-small-faults.md) | A standby's status miscounted or hid the cause, a POST hung, and racks were not compared |
 | [failback-drops-the-last-copy](failback-drops-the-last-copy.md) | An old primary failed back to one that had lost a segment or was rolled back, and dropped the only good log |
 | [client-of-both-keeps-to-old-primary](client-of-both-keeps-to-old-primary.md) | After a promotion, a new client with both clusters' addresses failed |
+| [standby-backlog-crosses-twice](standby-backlog-crosses-twice.md) | A standby that was behind fetched much of its backlog twice |
 | [standby-restart-never-catches-up](standby-restart-never-catches-up.md) | A standby that was killed whole did not catch up under load |
 | [standby-name-resumes-past-a-loss](standby-name-resumes-past-a-loss.md) | After a switch, a name resumed past messages that a recovery had given up |
 | [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |

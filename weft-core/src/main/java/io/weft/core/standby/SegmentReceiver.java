@@ -139,6 +139,9 @@ public final class SegmentReceiver {
                     site == Source.Site.OWN ? loop : new PartnerLoop(loop),
                     (locate, onReply, onFailure) -> loop.execute(() ->
                             onReply.accept(new Locate.Replicas(places.getOrDefault(locate.segment(), List.of())))));
+            if (site != Source.Site.OWN) {
+                fetcher.expectDistance();
+            }
             return new Fetching(site == Source.Site.PRIMARY_IN_BACKGROUND ? fetcher : fetcher.unpaced(), places);
         });
         fetching.places.put(order.segment.id(), order.source.addresses());

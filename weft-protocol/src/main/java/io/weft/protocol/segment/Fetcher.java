@@ -38,11 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fetcher {
     private static final long TICK_NS = PeerHealth.TOLERANCE_NS / 4;
-    private static final long LEAST_PATIENCE_NS = PeerHealth.TOLERANCE_NS;
-    private static final long MOST_PATIENCE_NS = 50 * LEAST_PATIENCE_NS;
-
-    /** A source that has sent nothing for this long is disconnected, and one that is alive is overtaken at any cost. */
-    private static final long LAST_PATIENCE_NS = 4 * MOST_PATIENCE_NS;
 
     /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
     private static final long LOYALTY_NS = 6 * DelayEstimator.MARGIN_NS;
@@ -59,12 +54,12 @@ public final class Fetcher {
     private final Records records = new Records();
     private final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
-    private final PeerGroup replicas = new PeerGroup(30 * LEAST_PATIENCE_NS, LAST_PATIENCE_NS);
+    private final PeerGroup replicas = new PeerGroup(30 * Patience.LEAST_NS, Patience.LAST_NS);
+    private final Patience patience = new Patience();
     private final HedgeBudget hedges;
     private ToIntFunction<String> remoteness = address -> 0;
     private int nextId;
     private long allOutstandingBytes;
-    private long usualWaitNs;
     private long nextSweepNs;
     private boolean ticking;
     private boolean unpaced;
@@ -131,6 +126,11 @@ public final class Fetcher {
         return this;
     }
 
+    /** For replicas in another region, where a connection or one lost packet takes longer than a near one may be silent. */
+    public void expectDistance() {
+        patience.expectDistance();
+    }
+
     /** For what every node may want at once, such as a slice: it favours a replica by its lane. */
     public Fetcher spread() {
         favoured = lane;
@@ -139,7 +139,7 @@ public final class Fetcher {
 
     /** Whether answers have lately taken as long as they do when replicas pace a reader. */
     public boolean waitsLong() {
-        return usualWaitNs > LEAST_PATIENCE_NS / 2;
+        return patience.waitsLong();
     }
 
     /** Takes a replica of a higher rank only while those of lower ones are far slower. */
@@ -186,7 +186,7 @@ public final class Fetcher {
     private void tick() {
         ticking = false;
         long nowNs = loop.nowNs();
-        long patienceNs = Math.min(MOST_PATIENCE_NS, Math.max(LEAST_PATIENCE_NS, 4 * usualWaitNs));
+        long patienceNs = patience.ns();
         for (Source source : List.copyOf(sources.values())) {
             source.watch(nowNs, patienceNs);
         }
@@ -331,7 +331,7 @@ public final class Fetcher {
         /** Bytes outstanding only break ties. */
         long cost(long nowNs) {
             return outstandingBytes / 64
-                    + remoteness.applyAsInt(endpoint.address()) * LEAST_PATIENCE_NS / 2
+                    + remoteness.applyAsInt(endpoint.address()) * Patience.LEAST_NS / 2
                     + health.slownessNs(nowNs)
                     + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
         }
@@ -390,7 +390,7 @@ public final class Fetcher {
                 return;
             }
             long waitedNs = loop.nowNs() - attempt.sentNs;
-            usualWaitNs += (Math.min(waitedNs, 2 * usualWaitNs + LEAST_PATIENCE_NS) - usualWaitNs) / 8;
+            patience.onAnswer(waitedNs);
             health.onAnswer(Math.max(0, waitedNs - attempt.queuedNs), loop.nowNs());
             allOutstandingBytes -= attempt.length;
             outstandingBytes -= attempt.length;
@@ -445,7 +445,7 @@ public final class Fetcher {
                     !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
             if (session != null
                     && (Attempt.areWasted(attempts.values(), late, session.connection(), nowNs)
-                            || (late && health.quietNs(nowNs) > LAST_PATIENCE_NS))) {
+                            || (late && health.quietNs(nowNs) > Patience.LAST_NS))) {
                 session.close();
             }
             if (late && wasLate) {
@@ -454,7 +454,7 @@ public final class Fetcher {
                     long waitedNs = nowNs - attempt.sentNs;
                     if (waitedNs > overdueNs
                             && !attempt.overtaken
-                            && (silent || waitedNs > LAST_PATIENCE_NS || hedges.trySpendAll(attempt.length, nowNs))) {
+                            && (silent || waitedNs > Patience.LAST_NS || hedges.trySpendAll(attempt.length, nowNs))) {
                         attempt.moveOn();
                     }
                 }

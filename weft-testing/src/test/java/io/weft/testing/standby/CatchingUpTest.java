@@ -45,6 +45,19 @@ class CatchingUpTest {
         assertThat(sites.readAll(sites.west)).hasSize(264);
     }
 
+    @Test
+    void aBacklogCrossesOnceThoughThePrimaryTakesAWhileToAnswer() {
+        sites.west.machines().forEach(SimMachine::kill);
+        publish(96);
+        sites.east.machines().forEach(machine -> sites.world.network().shape(machine, 2 << 20));
+        sites.setOneWayDelay(ofMillis(100));
+
+        sites.west.ids().forEach(sites.west::start);
+        sites.awaitCaughtUp(sites.west);
+
+        assertThat(sites.fetchedAcross).isBetween(96L * MESSAGE_BYTES, 100L * MESSAGE_BYTES);
+    }
+
     private void publish(int messages) {
         for (int i = 0; i < messages; i++) {
             sites.east.await(publishers.get(i % publishers.size()).publish("orders", new byte[MESSAGE_BYTES]));

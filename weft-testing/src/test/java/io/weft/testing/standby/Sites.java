@@ -44,6 +44,7 @@ final class Sites {
     long fetchedAcross;
 
     private int clients;
+    private Duration oneWayDelay = ofMillis(40);
     private Predicate<SimNetwork.Frame> dropped = frame -> false;
 
     /** Nothing runs yet. The east is the primary. */
@@ -59,7 +60,7 @@ final class Sites {
                 return SimNetwork.Verdict.DELIVER;
             }
             fetchedAcross += frame.type() == FrameType.BYTES ? frame.body().readableBytes() : 0;
-            return SimNetwork.Verdict.delay(ofMillis(40));
+            return SimNetwork.Verdict.delay(oneWayDelay);
         });
     }
 
@@ -86,6 +87,10 @@ final class Sites {
 
     void dropIf(Predicate<SimNetwork.Frame> test) {
         dropped = test;
+    }
+
+    void setOneWayDelay(Duration delay) {
+        oneWayDelay = delay;
     }
 
     void separate() {
