@@ -131,9 +131,7 @@ public final class MirroredSegments {
         SegmentInfo info = root.view().unclosedSegments().get(segment);
         return info == null
                 ? List.of()
-                : copies
-                        .membersOf(info.replicas().stream().filter(test).toList())
-                        .stream()
+                : copies.membersOf(info.replicas().stream().filter(test).toList()).stream()
                         .filter(member -> !member.draining())
                         .limit(root.faults() + 1L)
                         .toList();

@@ -199,8 +199,8 @@ final class SegmentCopier {
         Map<Member, Long> allBytes = new HashMap<>();
         Map<Member, Long> growingBytes = new HashMap<>();
         Map<Row, List<Member>> placed = new LinkedHashMap<>();
-        Comparator<Row> stickyFirst = Comparator.comparing(
-                row -> holders(row.segment().id()).isEmpty());
+        Comparator<Row> stickyFirst =
+                Comparator.comparing(row -> holders(row.segment().id()).isEmpty());
         for (Row row : wave.stream()
                 .sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row)))
                 .toList()) {

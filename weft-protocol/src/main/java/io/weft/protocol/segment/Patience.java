@@ -1,7 +1,7 @@
 package io.weft.protocol.segment;
 
-import io.weft.protocol.time.Times;
 import io.weft.protocol.net.PeerHealth;
+import io.weft.protocol.time.Times;
 
 /** How long a {@link Fetcher} lets a replica be silent before it asks the next. It follows the time that answers usually take. */
 final class Patience {
