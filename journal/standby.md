@@ -63,11 +63,29 @@ All six nodes, the load and the wire shared four cores with other work, which ke
 | Publishes within 30 s of a promotion | 4.3 s, with the start of two commands | Met |
 | Failing back copies little | 1 MB for a log of 566 MB | Met |
 
-Whether the cores, the thin links or TCP on a long wire with losses held the standby back was not found out. The simulator has no TCP. Run it on idle cores first.
+Each link's bytes, second by second, then showed four causes.
 
-Two waits were not explained either. The failback took 54 s from its nodes' start, and logged once that no broker served a segment. In the simulator it takes 0.3 s from their joining.
-And in an earlier run, a standby that had been killed whole had not caught up on about 170 MB after 90 s, and logged that a node was busy with another copy.
-Its open segments are then made again in repair's steps, each of which waits for a round trip, so that is the first suspect.
+- A standby that was killed whole [loaded no cut](bugs/standby-restart-never-catches-up.md) in the two minutes that it was watched. That is fixed. The first suspect, a round trip for each of repair's steps, was not the main cause.
+- With only that fix it loaded cuts and stayed 23 to 60 s behind, since [its backlog crossed up to twice](bugs/standby-backlog-crosses-twice.md). That is fixed too.
+- The workload has a reader, which the simulated one lacks. So the primary sends each byte twice, which sets its peak, and three times with a standby. 60% of the peak is then 90% of its links, and a minute's cut takes three to make up at best.
+- The long link idles while a round's bytes spread in the standby. That is [open](bugs/standby-stays-behind-on-full-links.md).
+
+The wire was not the limit: it carried 8 MB/s, with all of the primary's links full. After both fixes, with `--link 40 --seconds 12 --repeats 1 --cut 20` and `--jvm='-Xmx1g -XX:TieredStopAtLevel=1'`,
+one run each, on four cores that builds, tests and in part the other run kept fully busy:
+
+| | `--share 0.6` | `--share 0.4` |
+| --- | --- | --- |
+| Offered, of the peak, in messages a second | 3,790 of 6,317 | 2,247 of 5,617 |
+| Behind, median and worst | 4.6 and 7.4 s | 0.9 and 3.3 s |
+| Ack p99, alone and with the standby (noise) | 753 and 199 ms | 549 and 222 ms |
+| Bytes crossed for each published, with headers | 1.00 | 1.18 |
+| A switch | Waited for the load to end | Stalled publishers for 3.6 s, and lost nothing |
+| Killed for 5 s: caught up, from the JVMs' start | Not in 180 s | 92 s |
+| Cut off for 20 s: caught up | Not in 180 s | 57 s |
+| A publish after a promotion | 20.5 s | 10.4 s |
+| Failing back, from the JVMs' start | 26 s | 19 s |
+
+So the aim of 2 s at 60% is missed where links set the peak. How much the crowded cores add is not known, and the first run's failback of 54 s was not explained.
 
 ## What failed
 
