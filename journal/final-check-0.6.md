@@ -91,3 +91,54 @@ The scripts of the first two behave after the fixes, and the third was checked i
 The tail lacks what the old primary had itself trimmed, compacted or deleted. The command prints both counts, and does not explain the difference.
 
 Not covered: power cuts, f = 2, long round trips, logs over 400 MB, running Java and Python clients, quotas, systemd and Kubernetes, and a recovery after a failback. A new primary with an object store was not staged, since its nodes refuse one while they have `follow`.
+
+## A record of clients under faults
+
+No record showed an acknowledged message lost, moved or repeated, a reader that skipped, or a part of a transaction, beyond what a promotion or a restore gave up. The records found two bugs, and both are fixed.
+
+The load and the checker were written from the manual, apart from the product's code. Each node and each host of clients had a network of its own. The nodes had only the JVM's first compiler, and shared four busy cores with the clients.
+
+- **Senders:** Java's publishers and transactions, HTTP with a name, with a key and with neither, and idempotent and transactional producers of Kafka's Java client and librdkafka.
+- **Readers:** plain ones with ten filters, exclusive, shared and counting groups with Java and HTTP members together, and Kafka's consumers and groups. Two pools of workers, one in Java and one through Kafka, had to have an exact output.
+- **Rules:** positions, send order, real-time order, outcomes, atomic batches, names' counts, Kafka's offsets, every reader's messages, and no commit past unfinished work. The checker reported all eight faults that were planted in a clean record.
+
+In every run, nodes and clients had zones, and an operator evicted members and aborted transactions every few seconds.
+
+| Run | Commit | Positions | Verdict |
+| --- | --- | --- | --- |
+| Three nodes and two relays: a kill of all, cuts, a reshard with a kill | 7ad4afa9 | 115,124 | Held |
+| Kept topics and trims, with kills, cuts and a paused client | caa90297 | 87,572 | Held |
+| Six nodes: zones cut off, and one wiped whole with f = 1 | caa90297 | 53,432 | Held |
+| A standby: two switches, one with a kill | caa90297 | 78,266 | Failures 1 and 4 |
+| A promotion under load, then a wipe and a kill of all | caa90297 | 54,716 | Held |
+| A promotion, trims on both sides, failing back, a switch, a wipe and a kill of all | caa90297 | 112,770 | Failures 1, 2 and 3. The tail had all 42,825 messages |
+| 60 more clients with two readers each, twice | 57b2f3ca | 86,820 | Failure 5, and then held through a lost zone and a wipe |
+| A rolling upgrade from 0.5, then kills and wipes | 57b2f3ca | 63,116 | Failure 4 |
+| f = 2: two nodes cut off or wiped, f lowered with a kill, and raised | 57b2f3ca | 48,201 | Held |
+| A backup under load, a restore, a wipe and a kill of all | 57b2f3ca | 44,952 | Held, with failure 6 |
+| The first layout again: a lost zone, a wipe, a kill of all, cuts of nodes and a client | b940f14e | 62,935 | Held |
+| A trim, a promotion beside a running primary, a wipe and a kill of all | 7e7140da | 35,709 | Held, with failure 9 |
+
+The 13 runs had 843,613 positions, and 20 million deliveries to plain readers, 1.4 million to members and a million to Kafka's consumers. The pools wrote 337,615 messages. One more was stopped early, since its build lacked the second fix.
+
+Two single nodes also promoted each other and failed back three times, at caa90297. Sessions, Kafka's transactions and readers that stayed connected all ended with an error, and no part of a dropped tail came back.
+
+The load and the checker of release 0.4 ran three times at 7ad4afa9, with 235,482 positions and 21 faults. They add conditions, compaction, floors and old disks.
+
+### Every failure of the records
+
+| | What failed | Verdict |
+| --- | --- | --- |
+| 1 | After a switch, a Kafka commit at the old primary was told that its offsets were too large | [Fixed](bugs/kafka-commit-after-switch-fatal.md). Its script behaves at b940f14e |
+| 2 | Kafka's consumers stood for up to 60 s at a promotion's trimmed hole. With a window of 2^43 they did not pass it in 45 s | [Fixed](bugs/kafka-consumer-stalls-at-archived-hole.md). That script's read takes 1.2 s at 7e7140da. The run was not repeated |
+| 3 | Java's transactional producer stayed in `flush()` at the old primary for over 280 s | Its client expires nothing while it retries a coordinator. [The manual](../docs/standby.md) now says so |
+| 4 | The checker called 311 refusals by a standby, and 658 during the upgrade, unexplained | The manual names both. The checker now allows the first |
+| 5 | The driver got no status that said "ready" for 90 s, so that run had no faults. Acknowledgements never paused for a second | Probably its limit of 20 s on a starved command, which took 13 to 17 s in the second run |
+| 6 | librdkafka once got the fatal `INVALID_TXN_STATE` for an abort. The transaction had begun as all nodes were killed | Not traced, nor compared with Kafka. Nothing of it was stored |
+| 7 | 0.4's checker reported messages missing from compacted topics in all three runs | Each key had a later message in another partition, which 0.6 [now counts](../docs/retention.md#compaction). With that rule, the same records show none |
+| 8 | A reader of one key was told of a trim falsely, three times | [Open](bugs/groups-key-or-until-reader-told-falsely.md) |
+| 9 | A publish over HTTP to a superseded primary got no answer in 5 s, while its old clients were retrying | Not traced. It should be refused |
+
+Delivery counts were lower than the recorded deliveries only in runs with a promotion or a restore, which lose the latest counts. Java's acknowledgements paused for up to 16 s while most voters were starting.
+
+Not covered: TLS, rights, quotas, object stores, power cuts, full or damaged disks, recoveries, long round trips, Node.js, kafkajs and clients of 0.5. Rates were a few hundred messages a second, and copies were not counted. The nodes started so slowly that a run had at most nine faults.
