@@ -171,7 +171,7 @@ Somebody other than its author read each change since 62256c86. Those that are n
 | `FleetTest`, `OldConditionsTest` and `OwnZoneTest` | Stagings have moved into methods, and one expected failure passes | As strict: the same seeds and assertions |
 | The independent record's checker | Weft's and HTTP's readers may miss a message whose key has a later one in any partition, where that had to be in the same one | Outdated by [one history](one-history.md). A key's last message must still arrive, and the rule for Kafka's consumers is unchanged |
 
-Two faults of the product simulation were [found by new seeds](final-check-0.6.md#new-seeds). Only their author has read these changes.
+Two faults of the product simulation were [found by new seeds](final-check-0.6.md#new-seeds). Somebody else has read both changes. The second excuses only messages that the log has trimmed and that compaction may drop on every path.
 
 | Test | What was wrong, and what it asks now |
 | --- | --- |
