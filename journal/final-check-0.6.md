@@ -142,3 +142,11 @@ The load and the checker of release 0.4 ran three times at 7ad4afa9, with 235,48
 Delivery counts were lower than the recorded deliveries only in runs with a promotion or a restore, which lose the latest counts. Java's acknowledgements paused for up to 16 s while most voters were starting.
 
 Not covered: TLS, rights, quotas, object stores, power cuts, full or damaged disks, recoveries, long round trips, Node.js, kafkajs and clients of 0.5. Rates were a few hundred messages a second, and copies were not counted. The nodes started so slowly that a run had at most nine faults.
+
+## Two hours of faults
+
+`weft-testing/soak --minutes 120 --seed 6` ran at 62256c86, with six nodes on four cores. Its 1,049 faults were kills, pauses, wiped disks, old copies and cut links.
+All 36,015,000 messages were acknowledged and read, with no violation. The slowest took 22 s. Builds shared those cores at times.
+
+**Memory was not shown to be flat.** Node 1's live heap stayed between 40 and 47 MiB from the tenth minute to the ninetieth, and then rose to 63. Near the end it held 95,000 epochs.
+Those have a limit, which was not reached, so this run cannot tell a cache that fills from a leak. Its resident memory stayed near 640 MiB.
