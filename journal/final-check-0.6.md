@@ -148,5 +148,5 @@ Not covered: TLS, rights, quotas, object stores, power cuts, full or damaged dis
 `weft-testing/soak --minutes 120 --seed 6` ran at 62256c86, with six nodes on four cores. Its 1,049 faults were kills, pauses, wiped disks, old copies and cut links.
 All 36,015,000 messages were acknowledged and read, with no violation. The slowest took 22 s. Builds shared those cores at times.
 
-**Memory was not shown to be flat.** Node 1's live heap stayed between 40 and 47 MiB from the tenth minute to the ninetieth, and then rose to 63. Near the end it held 95,000 epochs.
+**Memory was not shown to be flat.** Node 1's live heap stayed between 36 and 47 MiB from the tenth minute to the ninetieth, and then rose to 63. Near the end it held 95,000 epochs.
 Those have a limit, which was not reached, so this run cannot tell a cache that fills from a leak. Its resident memory stayed near 640 MiB.

@@ -901,7 +901,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | --- | --- |
 | [audit-excuses-untold-trims](testing/audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
 | [fixes-without-tests](testing/fixes-without-tests.md) | Three fixes had no test |
-| [simulated-listener-closes-at-recovery](testing/simulated-listener-closes-at-recovery.md) | Open: the simulated listener for producers stops for good at a recovery |
+| [simulated-listener-closes-at-recovery](testing/simulated-listener-closes-at-recovery.md) | The simulated listener for producers stopped for good at a recovery |
 | [writers-move-after-a-loss](testing/writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
 ### Upgrades
