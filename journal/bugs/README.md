@@ -52,6 +52,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [two-answers-seen-once](two-answers-seen-once.md) | A superseded primary did not answer a publish, and an abort amid an outage got a fatal error |
 | [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [key-sharing-violation-unexplained](reading/key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
 | [restore-revokes-shared-key](rights/restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
