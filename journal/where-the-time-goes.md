@@ -92,7 +92,7 @@ The very slowest ack took 778 ms, at that false verdict. The slowest delivery to
 
 Counted afterwards in the simulator, with eight brokers, six relays, 1,536 publishers with connections of their own, and acks that take 44 ms. A frame is one write, unless its turn has another for that connection. System calls were not counted.
 
-| Frames that a broker sends, for each batch | Before | After |
+| Frames that a broker sends, for each batch | Today | With fewer probes |
 | --- | --- | --- |
 | Copies, and their confirmations | 3.52 | 3.49 |
 | **Probes of replicas, and their answers** | **1.77** | **0.23** |
@@ -102,8 +102,8 @@ Counted afterwards in the simulator, with eight brokers, six relays, 1,536 publi
 | Pings and the root, which do not grow with the load | 0.93 | 0.95 |
 | All | 9.37 | 7.82 |
 
-A writer probed each replica, again and again, once it had owed a sync for 10 ms. At full size storing took 31, which would explain the 1,100 packets a second that brokers sent each other beyond the least.
-It now does so beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster. This has not been run on separate machines.
+A writer probes each replica, again and again, once it has owed a sync for 10 ms. At full size storing took 31, which would explain the 1,100 packets a second that brokers sent each other beyond the least.
+[A patch](alternatives/fewer-probes.patch), with its test, does so only beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster.
 The rest is near one frame for each batch and peer, so only fewer peers or a wait could cut it.
 
 ## Ten minutes at full size
@@ -148,3 +148,15 @@ In the median client, each minute's usual second had an ack p99 of 95 to 154 ms,
 **Storing is no longer the larger wait, at this rate.** Ordering is, and four sequencers that share their hosts carry it. Five running nodes were declared dead during the step, and the lead moved twice from voters that had become slow.
 
 **The tail of deliveries is [a few readers that stay behind](bugs/readers-stay-behind-on-uneven-relays.md) for minutes.** Heads gathered 1.21 bytes for each one published, down from 1.64.
+
+**The patch was taken out again**, because two fault tests failed with it. Neither failure was traced.
+
+| p99, simulated ms | Limit | With the patch | Without |
+| --- | --- | --- | --- |
+| `SlowNodeTest`, a delayed leader with all shards | 6.5 | **276** | 5.1 |
+| The same, seeds 2 to 7 | About 7 | 5.0 to 5.3 | 4.7 to 5.4 |
+| `PushbackTest`, quiet publishers with their own connections | 100 | **100.3** | 83 |
+| The same, seeds 4 to 9 | 100 | 64 to 87 | 64 to 85 |
+
+Other seeds do not tell the two apart, so the patch may only have shifted the runs, and both tails may be possible without it.
+A quiet publisher's slowest batches often come in a row. Letting a connection with up to two or four batches use the ring's reserve left the mean p99 of seven seeds at 78 and 76 ms, against 77.
