@@ -66,10 +66,25 @@ The second run at 150,000/s carried 145,000, and its readers had not all caught 
 | `one rate=6400 prime=60 warmup=4 seconds=12`: median delivery, ms | 4 | 2.3, 2.8 | 2.9, 3.0, 2.6 | Within 0.3. **Not shown** |
 | Of that, after the acknowledgement | | 0.3, 0.4 | 0.3, 0.4, 0.3 | |
 
-Late readers [gained 3.3 and 4.6 s a second](where-reading-time-goes.md#what-each-change-gains) with a whole machine, before these changes. They yield to delayed publishers, which may explain the fall on eight cores, but no run has told the two apart.
+Late readers do far better [with a whole machine](#late-readers-with-a-whole-machine).
 The cost of one reader was lost in the noise at that rate. The time ran out before `many-topics` in all six runs. `by-topic` at 400,000/s, and Kafka's consumers beside 0.5, were not run again.
 
 **So the ratios have hardly moved,** from 0.51, 0.63 and 0.83 on other hosts. Pushes that are on time cost some of what fewer wake-ups save. The p99 of `members` is 18 to 22 ms, and was 21 to 29.
+
+## Late readers with a whole machine
+
+Had these changes slowed them? `bench/readers 'late seconds=16'` ran three times in turn on 32 otherwise idle cores, with JDK 25. Ten of 30 groups start a minute late, at 20,000/s.
+No run had a violation. The host was busy only in the first. We did not check how much came from the page cache.
+
+| | Before, 62256c86b | After, 7e7140da9 | Target |
+| --- | --- | --- | --- |
+| Seconds gained in each, timed to a whole second | 4.6, 4.6, 5.0 | 4.6, 4.6, 4.3 | 3. Met |
+| The others' ack p99, usual to meanwhile, ms | 6.5 to 11.3, 6.3 to 8.6, 5.9 to 8.7 | 6.4 to 10.7, 6.7 to 9.2, 5.9 to 9.1 | |
+| As a ratio | 1.74, 1.37, 1.47 | 1.67, 1.37, 1.54 | 1.5. **Missed** in two runs |
+| Their delivery p99 | 8.4 to 13.0, 8.0 to 10.3, 7.5 to 10.9 | 7.9 to 13.3, 8.3 to 10.7, 7.4 to 11.1 | |
+| As a ratio | 1.55, 1.29, 1.45 | 1.68, 1.29, 1.50 | 1.5. **Missed** in one |
+
+These runs show no regression. So the fall above probably came from the eight shared cores, since late readers yield to delayed publishers. The older code was not run there.
 
 ## What stands in the way
 

@@ -85,7 +85,28 @@ one run each, on four cores that builds, tests and in part the other run kept fu
 | A publish after a promotion | 20.5 s | 10.4 s |
 | Failing back, from the JVMs' start | 26 s | 19 s |
 
-So the aim of 2 s at 60% is missed where links set the peak. How much the crowded cores add is not known, and the first run's failback of 54 s was not explained.
+So the aim of 2 s at 60% is missed where links set the peak. The first run's failback of 54 s was not explained.
+
+### On idle cores
+
+`bench/standby --link 100 --seconds 10 --repeats 2 --cut 20` at 2c769f7bc, with JDK 25. One run of each share, side by side, each with its own network and 16 cores of an otherwise idle machine. They shared its disk, and were ended after 300 s.
+The steps alone came before those with the standby. The links and the JVM's options also differ from the last table's.
+
+| | `--share 0.6` | `--share 0.4` | The aim, at 0.6 |
+| --- | --- | --- | --- |
+| Offered, of the peak | 9,093 of 15,155 | 5,949 of 14,872 | |
+| Behind, median | 1.2, 1.5 s | 0.6, 0.5 s | |
+| At worst | 2.4, 1.9 s | 1.5, 1.0 s | 2 s. **Missed** in one step |
+| Ack p50 / p99 alone, ms | 3.2/25, 5.6/103 | 4.1/15, 2.3/9.4 | |
+| With the standby | 13/57, 10/70 | 3.2/35, 3.8/44 | A tenth more. Lost in the noise, and **missed** at 0.4 |
+| Bytes crossed for each published, both ways and with headers | 1.13, 1.07 | 1.17, 1.14 | Once. Nearly |
+| A switch stalled publishers for | 2.4 s, and lost none of 281,872 | 1.4 s, and lost none of 184,416 | 5 s. Met |
+| A publish after a promotion | 3.7 s | 3.7 s | 30 s. Met |
+| Failing back, from the JVMs' start | 4.9 s, under 1 MB of 587 | 4.6 s, 1 MB of 384 | Little. Met |
+| Killed for 5 s: caught up | Not when the run was ended, roughly 100 s later | 19.6 s, with 1.38 bytes for each | |
+| Cut off for 20 s: caught up | Not reached | 45 s, with 1.32 bytes for each | After a minute's cut. **Not shown** |
+
+So most of the lag, and the switch that waited, went with the crowded cores. Slow catching up on full links did not. And the standby triples the primary's p99 at 40%, which the simulator does not show. That was not traced.
 
 ## What failed
 

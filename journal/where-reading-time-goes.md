@@ -79,7 +79,7 @@ Switches in one cluster, with one step of 5 s each. Later steps have warmer code
 | One checksum for each selection, and not for each frame | 5% of the servers in a profile of `full` |
 | A batch that the directory shows to be wanted whole is not looked into | At most the 4% that this took in a profile of `by-topic` |
 | Members of several topics meet by slots alone, and a stripe is narrowed after a second, not three | With the first alone, `many-topics` sent 1.71 bytes for each one delivered, where it had sent 2.02. With both it sent 1.18, 1.34 and 1.71. The least is 1.2, and the rest is not traced |
-| Late readers yield at 1.25 times the usual peak delay, not 1.4 | At 1.4 they gained 4.6 s a second, and the others' p99s rose 1.63 and 1.53 times. At 1.2 that was 3.3, 1.02 and 1.00, from 40 s behind. The margin between them has not been run |
+| Late readers yield at 1.25 times the usual peak delay, not 1.4 | At 1.4 they gained 4.6 s a second, and the others' p99s rose 1.63 and 1.53 times. At 1.2 that was 3.3, 1.02 and 1.00, from 40 s behind. The margin between them [was run later](fewer-wake-ups-for-readers.md#late-readers-with-a-whole-machine) |
 
 **What failed.** Echoes three times as far apart, while all were quick, saved nine frames a second each way. But a server with a slow processor was then not always left within a second, and `SlowSourceTest` failed, so that was taken back.
 To save them, the frames themselves would have to show the delay.
