@@ -44,9 +44,18 @@ This is the main job, from [a trace](stalls-of-single-messages.md) of 62256c86b 
 | `single`, 450,000/s | 300,000/s is at the edge | Lanes that are 78% busy make each hold-up several times as long | [The stalls](stalls-of-single-messages.md#the-stalls) |
 | `own-connections`, 1.3 times 0.5's rate | Neither holds 300,000/s | A system call or two for each message | [18 µs a message](lanes-for-a-crowd.md#the-cause) |
 
-## Not measured
+## The first version, the peak and large files
 
-No run had 20 GB of files, and the peak was not taken again.
+These ran later, at 2c769f7bc, on one quiet machine of 32 cores. The first working version, 8f1126a, took turns with it twice, each with its own load generator. Steps lasted 6 s, and none had a violation.
 
-The first working version, 8f1126a, met this one only once, with everything on four cores of an overloaded machine. There it did better, which says little at that noise.
-At 100,000/s it had 37 / 116 ms on 3.4 cores, against 44 / 147 on 3.1. It peaked at 254,000/s, against 205,000. On a quiet machine it once had [17 / 38 ms on 7.8 cores](main-job.md#the-light-load-and-the-peak-of-04) at 500,000/s.
+| | 8f1126a | 0.6 |
+| --- | --- | --- |
+| 500,000/s: ack p50 / p99, ms | 15 / 39, 18 / 36 | 5.5 / 12, 5.7 / 15 |
+| Server cores there | 8.6, 8.0 | 6.4, 6.0 |
+| The peak, in messages a second | 850,000, 775,000 | 892,000, 925,000 |
+| 6,400/s: ack p50 / p99 | Not run | 3.2 / 7.0, 2.5 / 6.3 |
+
+On four cores of an overloaded machine the first version once did better. At 100,000/s it had 37 / 116 ms on 3.4 cores, against 44 / 147 on 3.1. It peaked at 254,000/s, against 205,000. That says little at that noise.
+
+**One run with `--retention 4GiB`, and so 27 GB of files, did badly.** It carried 142,000 of 300,000/s offered and then 346,000 of 500,000, with stalls of 9 to 14 s, and 157,000/s at the peak. The benchmark once reported messages left unacknowledged.
+The bare disk took 1,288 MB/s over 21.5 GB in the same run, which allows about 390,000/s. [This disk slows down with size](size-of-the-files.md), but that does not explain the stalls, which were not traced. Release 0.5 was not run beside it.
