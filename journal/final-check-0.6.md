@@ -150,3 +150,11 @@ All 36,015,000 messages were acknowledged and read, with no violation. The slowe
 
 **Memory was not shown to be flat.** Node 1's live heap stayed between 36 and 47 MiB from the tenth minute to the ninetieth, and then rose to 63. Near the end it held 95,000 epochs.
 Those have a limit, which was not reached, so this run cannot tell a cache that fills from a leak. Its resident memory stayed near 640 MiB.
+
+## The whole suite
+
+All steps of `.ci/run` passed on 2c769f7bc, in a fresh clone on JDK 17, in 31 minutes. They include `mvn verify`, stored data of formats 1 to 5, a rolling upgrade from c8f3c50e, and the package outside the checkout. `bin/weft demo` passed there too. Later commits change only documents.
+
+Two earlier runs, on a busy machine, had five failures. `StarvedVotersTest` and `FewFramesTest` led to fixes, and `MissingCodecTest` [was wrong](replaced-tests-0.6.md).
+`PushbackTest` and `SlowNodeTest` pass again since [a limit on probes](alternatives/fewer-probes.patch) was taken out, with its own test. Neither was traced, so that may only have shifted their runs.
+`StartWithoutCommandTest` is unchanged, and [can still fail on starved processors](bugs/reader-reconnects-without-pause.md).
