@@ -158,3 +158,7 @@ All steps of `.ci/run` passed on 2c769f7bc, in a fresh clone on JDK 17, in 31 mi
 Two earlier runs, on a busy machine, had five failures. `StarvedVotersTest` and `FewFramesTest` led to fixes, and `MissingCodecTest` [was wrong](replaced-tests-0.6.md).
 `PushbackTest` and `SlowNodeTest` pass again since [a limit on probes](alternatives/fewer-probes.patch) was taken out, with its own test. Neither was traced, so that may only have shifted their runs.
 `StartWithoutCommandTest` is unchanged, and [can still fail on starved processors](bugs/reader-reconnects-without-pause.md).
+
+**The whole audit did not pass.** `audit/run --parallel 4` ran once at 2c769f7bc, with seed 816340, and was ended after 13 minutes. A build and the demo shared the machine.
+`f2-heavy` and `f1-tls-heavy` failed: after all nodes were killed and some wiped, the cluster was not healthy within 90 s, and no final read reached the log's end. They reported no other violation, but without that read they cannot show that nothing was lost.
+The other five scenarios gave no verdict. The cause was not traced, and the run was not repeated.
