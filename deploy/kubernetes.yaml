@@ -60,7 +60,7 @@ spec:
             matchLabels: {app: weft}
       containers:
         - name: weft
-          image: weft:0.6.0
+          image: weft:0.7.0
           # A pod only ever runs its node. With an empty volume it gets its state from the others, or waits.
           command: [bash, -ec, 'exec weft node --config /etc/weft/node.conf ${ZONE:+--set "rack=$ZONE"}']
           env:

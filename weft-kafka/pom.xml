@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-kafka</artifactId>
   <description>The Kafka listener, built on the client</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>weft-peers</artifactId>

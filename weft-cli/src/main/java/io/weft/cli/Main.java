@@ -29,7 +29,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "weft",
         description = "A shared, replicated log with one global order.",
-        version = "weft 0.6.0",
+        version = "weft 0.7.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,

@@ -28,7 +28,7 @@ final class DataFolder implements AutoCloseable {
     private static final int FIRST_VERSION = 1;
 
     private static final String LOCK = "lock";
-    private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, 4, 5, Upgrade.NEWEST_FORMAT);
+    private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, 4, 5, 6, Upgrade.NEWEST_FORMAT);
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
     /** A killed process can hold its lock for a moment longer. */
     private static final int LOCK_TRIES = 40;

@@ -45,7 +45,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             Set.of("histories", "keys", "recovery", "settings", "summaries"),
             Set.of("changes", "rollbacks"),
             Set.of("archive", "inherited-totals", "quotas", "topic-index", "topic-retention", "trim-notes", "trims"),
-            Set.of("adoption", "holds", "mending", "ownership", "places", "tidy-clock"));
+            Set.of("adoption", "holds", "mending", "ownership", "places", "tidy-clock"),
+            Set.of(Mirror.PARTNER));
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();

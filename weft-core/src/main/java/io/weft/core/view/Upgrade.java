@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * that of its own format. The number was all random in format 1, so the roots of every release keep it, and agree on it.
  */
 public final class Upgrade {
-    public static final int NEWEST_FORMAT = 6;
+    public static final int NEWEST_FORMAT = 7;
 
     /** A leader raises an older format before it answers anyone. So only the root's commands, which are replayed, meet one. */
     public static final int OLDEST_SERVED_FORMAT = 5;
@@ -37,7 +37,7 @@ public final class Upgrade {
 
     /** From format 2 on. */
     private static final List<Class<?>> MARKERS =
-            List.of(Required.class, Format3.class, Format4.class, Format5.class, Format6.class);
+            List.of(Required.class, Format3.class, Format4.class, Format5.class, Format6.class, Format7.class);
 
     private Upgrade() {}
 
@@ -63,6 +63,9 @@ public final class Upgrade {
 
     /** Marks a command of the root that format 5 does not have. It fails as {@link #UNFINISHED} until the cluster has format 6. */
     public interface Format6 {}
+
+    /** Marks a command of the root that format 6 does not have. It fails as {@link #UNFINISHED} until the cluster has format 7. */
+    public interface Format7 {}
 
     /** The first format whose voters know a command, and all that is {@link Since in it}. */
     public static int formatOf(Request<?> command) {

@@ -15,7 +15,7 @@ public interface Connection {
     int MAX_FRAME_BYTES = 32 << 20;
 
     /** Counts the releases that changed what is sent. Release 0.1 is 1. */
-    int RELEASE = 6;
+    int RELEASE = 7;
 
     /** Peers of an earlier release are refused at the greeting. */
     int OLDEST_RELEASE = 5;

@@ -105,7 +105,7 @@ class FormatsTest {
                 .runUntil(
                         "the upgrade ends",
                         Duration.ofSeconds(10),
-                        () -> cluster.node(1).format() == 6);
+                        () -> cluster.node(1).format() == 7);
         stored.check(cluster);
     }
 
@@ -146,7 +146,7 @@ class FormatsTest {
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(cluster.await(cluster.client("late").historyAsync())).isEqualTo(recovered);
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
-        assertThat(cluster.node(3).format()).isEqualTo(6);
+        assertThat(cluster.node(3).format()).isEqualTo(7);
         StoredCluster.check(cluster);
     }
 

@@ -98,7 +98,7 @@ class RecoveryInAnUpgradeTest {
         cluster.awaitHealthy();
         cluster.stop(relay);
         cluster.stop(3);
-        cluster.machine(3).speakRelease(6);
+        cluster.machine(3).speakRelease(7);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
         assertThat(cluster.node(1).format()).isEqualTo(5);

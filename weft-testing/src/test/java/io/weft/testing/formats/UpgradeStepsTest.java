@@ -41,7 +41,7 @@ class UpgradeStepsTest {
 
     @Test
     void aNewClusterHasItAtOnce() {
-        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(6);
+        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(7);
     }
 
     @Test
@@ -57,10 +57,10 @@ class UpgradeStepsTest {
         cluster.world().run(ofSeconds(5));
         assertThat(cluster.node(1).format()).isEqualTo(5);
 
-        cluster.machine(3).speakRelease(6);
+        cluster.machine(3).speakRelease(7);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(6);
+        assertThat(formats(cluster)).containsOnly(7);
 
         cluster.stop(2);
         cluster.start(2);
@@ -82,7 +82,7 @@ class UpgradeStepsTest {
             standby.awaitStatus("it waits", report -> report.waitingFor().contains("older release"));
             assertThat(cluster.status().pairing()).isNull();
             cluster.stop(node);
-            cluster.machine(node).speakRelease(6);
+            cluster.machine(node).speakRelease(7);
             cluster.start(node);
         }
         standby.awaitHealthy();
@@ -116,7 +116,7 @@ class UpgradeStepsTest {
                 .hasMessageContaining("older release");
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(6);
+        cluster.machine(3).speakRelease(7);
         cluster.start(3);
         cluster.world().run(ofSeconds(15));
         StoredCluster.check(cluster);
@@ -158,7 +158,7 @@ class UpgradeStepsTest {
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
 
         cluster.awaitStatus("the other two go on", report -> report.ready());
-        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(6);
+        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(7);
         cluster.start(3);
         StoredCluster.check(cluster);
     }
@@ -176,12 +176,12 @@ class UpgradeStepsTest {
         for (int ms = 0; !raised; ms++) {
             SimCluster cluster = StoredCluster.restore(disks);
             cluster.world().run(ofMillis(ms).plusNanos(electedNs));
-            raised = formats(cluster).stream().allMatch(format -> format == 6);
+            raised = formats(cluster).stream().allMatch(format -> format == 7);
             cluster.machines().forEach(SimMachine::cutPower);
             cluster.ids().forEach(cluster::start);
 
             StoredCluster.check(cluster);
-            assertThat(formats(cluster)).containsOnly(6);
+            assertThat(formats(cluster)).containsOnly(7);
         }
     }
 
@@ -226,10 +226,10 @@ class UpgradeStepsTest {
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(6);
+        cluster.machine(3).speakRelease(7);
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(15));
-        assertThat(cluster.node(1).format()).isEqualTo(6);
+        assertThat(cluster.node(1).format()).isEqualTo(7);
         assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
     }

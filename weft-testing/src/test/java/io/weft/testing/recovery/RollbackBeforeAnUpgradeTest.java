@@ -40,7 +40,7 @@ class RollbackBeforeAnUpgradeTest {
             assertThat(round).isLessThan(20);
             site.publish("late", 60);
         }
-        assertThat(cluster.node(WITNESS).format()).isEqualTo(6);
+        assertThat(cluster.node(WITNESS).format()).isEqualTo(7);
         site.killAll();
         latest = copyVoters();
         VOTERS.forEach(node -> site.disk(node).restore(old.get(node - 1)));
