@@ -1,5 +1,6 @@
 package io.weft.core.access;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
@@ -96,10 +97,12 @@ public final class NodeKeys implements RootPart {
     }
 
     @Override
-    public void onRestored() {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.RESTORE) {
         restored.putAll(keys);
         keys.clear();
         ends.load(List.of());
+        }
     }
 
     @Override

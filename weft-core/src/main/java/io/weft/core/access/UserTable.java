@@ -1,5 +1,6 @@
 package io.weft.core.access;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
@@ -92,6 +93,10 @@ public final class UserTable implements RootPart {
         requests.query(ListUsers.class, query -> list(query.knownVersion()));
         requests.query(ReadableTopics.class, this::readable);
     }
+
+    /** Each change of a user takes effect in its own entry. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

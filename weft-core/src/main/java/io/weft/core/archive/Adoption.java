@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.JobMessages.Adopted;
 import io.weft.core.history.Origin;
@@ -47,8 +48,8 @@ final class Adoption implements RootPart {
     }
 
     @Override
-    public void onRestored() {
-        if (archive.root.view().hasFormat(5) && archive.hasWholeLog()) {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.RESTORE && archive.root.view().hasFormat(5) && archive.hasWholeLog()) {
             archive.leases.fence(lease -> true);
             reached = new FileEntry.Key(FileEntry.WHOLE_LOG, 0);
         }
@@ -58,7 +59,7 @@ final class Adoption implements RootPart {
     public void onFormatRaised(int format) {
         Origin origin = Origin.of(archive.root.view());
         if (format == 5 && origin != null && origin.backup() != 0) {
-            onRestored();
+            onWentBack(WayBack.RESTORE);
         }
     }
 

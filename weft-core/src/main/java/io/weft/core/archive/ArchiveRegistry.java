@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.JobMessages.Adopted;
 import io.weft.core.archive.JobMessages.AnnounceBackup;
@@ -231,6 +232,10 @@ public final class ArchiveRegistry implements RootPart {
         planner = new JobPlanner(leadership, this);
         leadership.onEnd(() -> planner = null);
     }
+
+    /** Only a forced trim waits here, which cannot be withdrawn. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
@@ -169,9 +170,10 @@ public final class ArchiveRepair implements RootPart {
         return "mending";
     }
 
+    /** A backup and a cut have every file that they list, and a promoted standby has no object store. */
     @Override
-    public void onWentBack() {
-        if (root.view().hasFormat(5) && ArchiveBounds.in(root.view()).inUse()) {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.OLD_LOG && root.view().hasFormat(5) && ArchiveBounds.in(root.view()).inUse()) {
             archive.leases.fence(lease -> true);
             root.change(ViewChange.FactSet.of(new UncheckedArchive(true)));
         }

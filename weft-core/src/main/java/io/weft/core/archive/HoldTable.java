@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
@@ -130,6 +131,10 @@ final class HoldTable implements RootPart {
             }
         });
     }
+
+    /** A hold only keeps more. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

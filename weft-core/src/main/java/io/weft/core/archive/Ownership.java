@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.RootPart;
 import io.weft.protocol.wire.Added;
@@ -62,10 +63,12 @@ final class Ownership implements RootPart {
     }
 
     @Override
-    public void onRestored() {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.RESTORE) {
         folders.clear();
         marks.clear();
         owesMark = false;
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
@@ -61,6 +62,10 @@ final class TidyClock implements RootPart {
             archive.kept.update(kept -> kept.withTimes(0, 0));
         }
     }
+
+    /** A clock that has gone back drops nothing early. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

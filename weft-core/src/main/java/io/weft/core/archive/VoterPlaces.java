@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.history.Origin;
 import io.weft.core.host.Host;
@@ -121,8 +122,10 @@ public final class VoterPlaces implements RootPart {
     }
 
     @Override
-    public void onRestored() {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.RESTORE) {
         places.clear();
+        }
     }
 
     @Override

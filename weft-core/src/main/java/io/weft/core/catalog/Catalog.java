@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -361,6 +362,10 @@ public final class Catalog implements RootPart {
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
         new Rebalancer(leadership, root, closed, copies, freeSpace, excess, moves).start(repairs::isSettled);
     }
+
+    /** Its pins end with the history, and a floor is no request. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.epochlog;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -313,6 +314,10 @@ public final class EpochLog implements RootPart {
         catalog.releaseBelow(Kind.SLICES, firstEpoch);
         return new Done();
     }
+
+    /** Epochs only describe the log. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.lag;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.legacy.SummaryTable;
@@ -88,6 +89,10 @@ public final class InheritedTotals implements RootPart {
             settle(leadership, index);
         }
     }
+
+    /** Totals only describe the log. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -3,6 +3,7 @@ package io.weft.core.legacy;
 import static io.weft.core.legacy.SummaryMessages.WHOLE_LOG;
 import static io.weft.core.legacy.TallyMessages.WHOLE_TOPIC;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.LegacyRetention.Wait;
@@ -113,6 +114,10 @@ public final class SummaryTable implements RootPart {
     public boolean mustTellOfLosses() {
         return trims.patience() == Wait.UNTIL_KNOWN;
     }
+
+    /** Summaries only describe the log. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -2,6 +2,7 @@ package io.weft.core.quota;
 
 import static io.weft.protocol.admin.QuotaMessages.EVERY_USER;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.access.UserTable;
 import io.weft.core.api.FrontRoutes;
@@ -89,6 +90,10 @@ public final class QuotaTable implements RootPart, OwnerLimit {
         requests.query(DescribeQuota.class, query -> describe(known(query.user())));
         requests.routes().onRequest(AskShares.class, this::share);
     }
+
+    /** Each change of a quota takes effect in its own entry. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -329,6 +330,10 @@ public final class Recovery implements RootPart {
     private static History historyIn(ClusterView view) {
         return Objects.requireNonNull(view.fact(Lineage.class)).history();
     }
+
+    /** Each recovery takes effect in its own entry. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     /** All its state is in the view. */
     @Override

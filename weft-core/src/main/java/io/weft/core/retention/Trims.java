@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -118,17 +119,20 @@ public final class Trims implements RootPart {
                         trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
     }
 
-    /** After a restore or a recovery no admin waits for a trim, and the entry that withdrew it may be missing. */
+    /** No admin waits for a trim any more, and the entry that withdrew it may be missing. */
     @Override
-    public void onWentBack() {
-        if (root.view().hasFormat(5)) {
+    public void onWentBack(WayBack way) {
+        if (root.view().hasFormat(way == WayBack.PROMOTION ? 7 : 5)) {
             withdraw();
         }
     }
 
+    /** An admin who waits for a trim is about to be refused, so the other cluster must not carry it out. */
     @Override
-    public void onRestored() {
-        onWentBack();
+    public void onSiteChanged() {
+        if (root.view().hasFormat(7)) {
+            withdraw();
+        }
     }
 
     @Override

@@ -94,6 +94,10 @@ final class AdminLedger implements RootPart {
         requests.query(AskRevision.class, query -> new Revision(revision));
     }
 
+    /** A verdict has taken effect already. */
+    @Override
+    public void onWentBack(WayBack way) {}
+
     @Override
     public void save(ByteBuf out) {
         Wire.write(out.writeByte(FORMAT), SavedLedger.class, new SavedLedger(revision, decided));

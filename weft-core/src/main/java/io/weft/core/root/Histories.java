@@ -87,7 +87,7 @@ final class Histories implements RootPart {
         requests.command(BeginRecoveredHistory.class, this::beginRecovered);
         requests.command(SetOrigin.class, command -> {
             machine.change(ViewChange.FactSet.of(command.origin));
-            machine.parts().forEach(RootPart::onRestored);
+            machine.wentBack(WayBack.RESTORE);
             if (command.forgetsBackups) {
                 machine.parts().forEach(RootPart::forgetBackups);
             }
@@ -200,12 +200,12 @@ final class Histories implements RootPart {
                 branch(command.log);
             }
         } else if (known.era() < command.era && isAccepted()) {
-            machine.parts().forEach(RootPart::onWentBack);
+            machine.wentBack(WayBack.OLD_LOG);
             branch(command.era, command.log);
             passUnknownSegments();
         } else if (known.era() < command.era) {
             if (!Objects.requireNonNull(Origin.of(machine.view())).isPending()) {
-                machine.parts().forEach(RootPart::onWentBack);
+                machine.wentBack(WayBack.OLD_LOG);
             }
             follow(known, history, command.era, command.log);
             members.endAll();
@@ -273,6 +273,10 @@ final class Histories implements RootPart {
     private void set(Lineage lineage) {
         machine.change(ViewChange.FactSet.of(lineage));
     }
+
+    /** It calls this. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     /** All its state is in the view. */
     @Override

@@ -464,6 +464,10 @@ final class Members implements RootPart {
         return member;
     }
 
+    /** A drain deletes nothing that others lack. */
+    @Override
+    public void onWentBack(WayBack way) {}
+
     @Override
     public void save(ByteBuf out) {
         Wire.write(out, Saved.class, new Saved(clusterId, lastIncarnation, List.copyOf(notes.values())));

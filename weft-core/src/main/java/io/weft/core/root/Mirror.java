@@ -135,7 +135,7 @@ public final class Mirror {
         histories.passUnknownSegments();
         machine.change(ViewChange.FactSet.of(PromotionHoles.in(machine.view()).plus(machine.end(), position)));
         machine.addHole(position);
-        machine.parts().forEach(RootPart::onPromoted);
+        machine.wentBack(WayBack.PROMOTION);
     }
 
     /** On the leader: the copied parts of a root that has had no entry. */

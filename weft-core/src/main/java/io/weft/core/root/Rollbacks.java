@@ -154,6 +154,10 @@ final class Rollbacks implements RootPart {
         return rollback;
     }
 
+    /** A rollback that has been found ends with its history. */
+    @Override
+    public void onWentBack(WayBack way) {}
+
     /** All its state is in the view. */
     @Override
     public void save(ByteBuf out) {}

@@ -127,6 +127,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         return parts;
     }
 
+    void wentBack(WayBack way) {
+        parts.forEach(part -> part.onWentBack(way));
+    }
+
     /** It belongs to the part that was added last. */
     <R, Q extends Request<R>> void addCommand(Class<Q> type, Function<Q, R> apply) {
         if (commands.put(Wire.tag(type), body -> apply.apply(Wire.fromBytes(body, type))) != null) {

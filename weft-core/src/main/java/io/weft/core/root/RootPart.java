@@ -79,14 +79,14 @@ public interface RootPart {
     /** Runs after the log's start has moved. */
     default void onTrimmed(long from, long to) {}
 
-    /** Runs in the first entry of a log that has been restored from a backup. */
-    default void onRestored() {}
+    /**
+     * From a command: later entries may have been committed, and answered, which this state will never get. So a part must call off
+     * whatever it has only been asked to do, if such an entry could have withdrawn that. It has no default, so that no part forgets to.
+     */
+    void onWentBack(WayBack way);
 
-    /** Runs after that, since the backups that the state knows of are the original's. */
+    /** Runs after a restore, since the backups that the state knows of are the original's. */
     default void forgetBackups() {}
-
-    /** From a command: a history is about to begin from a log that may lack committed entries. */
-    default void onWentBack() {}
 
     /** From a command: a history has followed another, and every shard is about to get a new generation. */
     default void onHistoryBegun() {}
@@ -101,9 +101,6 @@ public interface RootPart {
 
     /** From a command: the cluster is about to stop ordering, or has taken that over, so no node's work for the log goes on. */
     default void onSiteChanged() {}
-
-    /** From a command: the log has just got the hole of a promotion, where another cluster may have given positions and offsets. */
-    default void onPromoted() {}
 
     /** On the leader, for the status. It is null unless the cluster has a partner. */
     default @Nullable Pairing pairing() {

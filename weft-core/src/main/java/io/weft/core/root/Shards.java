@@ -332,6 +332,10 @@ final class Shards implements RootPart {
                 state.view().leader());
     }
 
+    /** Each shard gets a new generation with the history. */
+    @Override
+    public void onWentBack(WayBack way) {}
+
     @Override
     public void save(ByteBuf out) {
         Wire.write(out, Saved.class, new Saved(lastGeneration, wanted, List.copyOf(pins.values())));

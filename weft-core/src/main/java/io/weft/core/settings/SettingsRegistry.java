@@ -1,5 +1,6 @@
 package io.weft.core.settings;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings.Role;
@@ -283,6 +284,10 @@ public final class SettingsRegistry implements RootPart {
                 ? values.getOrDefault(StoreSettings.retentionBytesKey(node), common)
                 : common;
     }
+
+    /** Each change of a setting takes effect in its own entry. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.epoch.Granted;
@@ -131,6 +132,10 @@ public final class Checkpoints implements RootPart {
         requests.command(RecordCheckpoint.class, command -> record(command.checkpoint));
         requests.query(AskCheckpoints.class, query -> latest(query.firstBucket, query.endBucket));
     }
+
+    /** Checkpoints only describe the log. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -188,8 +189,10 @@ public final class Standby implements RootPart {
     }
 
     @Override
-    public void onRestored() {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.RESTORE) {
         pair.onRestored();
+        }
     }
 
     @Override

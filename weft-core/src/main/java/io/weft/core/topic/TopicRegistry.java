@@ -2,6 +2,7 @@ package io.weft.core.topic;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
@@ -319,6 +320,10 @@ public final class TopicRegistry implements RootPart {
     public void onEpoch(Epoch epoch) {
         memory.count(store == null ? 0 : store.bytes());
     }
+
+    /** A deletion that is not settled is checked against the log again. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -3,6 +3,7 @@ package io.weft.core.topic;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.root.Leadership;
@@ -85,6 +86,10 @@ public final class TopicRetention implements RootPart {
             marks.setLogLimitedFor(logClockMs.getAsLong());
         }
     }
+
+    /** A clock that has gone back hides nothing early. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
@@ -294,10 +295,12 @@ public final class TopicIndex implements RootPart {
 
     /** Offsets go on above all that the old primary can give. No record lies beyond the hole yet, so nothing is counted again. */
     @Override
-    public void onPromoted() {
+    public void onWentBack(WayBack way) {
+        if (way == WayBack.PROMOTION) {
         Numbering numbering = plan.numbering().withBaseAt(root.end());
         noteRebased(numbering);
         set(plan.withNumbering(numbering));
+        }
     }
 
     @Override

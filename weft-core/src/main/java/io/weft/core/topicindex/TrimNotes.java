@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -72,6 +73,10 @@ public final class TrimNotes implements RootPart {
                                 .map(key -> table(query.subject).getOrDefault(key, -1L))
                                 .toArray()));
     }
+
+    /** Notes only describe the log. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void save(ByteBuf out) {

@@ -3,6 +3,7 @@ package io.weft.core.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.access.NodeKeys.UseKey;
@@ -57,7 +58,7 @@ class NodeKeysTableTest {
         keys.use(join(1, 1, OLD));
         keys.use(join(2, 2, NEW));
         keys.use(join(3, 3, third));
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
         keys.use(join(1, 4, NEW));
 
         ByteBuf snapshot = Unpooled.buffer();
@@ -76,7 +77,7 @@ class NodeKeysTableTest {
         for (int node = 1; node <= 3; node++) {
             keys.use(join(node, node, new KeyId(node, node)));
         }
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
 
         keys.use(join(1, 4, new KeyId(4, 4)));
         assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD);
@@ -90,7 +91,7 @@ class NodeKeysTableTest {
         for (int node = 1; node <= 3; node++) {
             keys.use(join(node, node, new KeyId(node, node)));
         }
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
 
         order.chars()
                 .map(Character::getNumericValue)
@@ -106,7 +107,7 @@ class NodeKeysTableTest {
         keys.use(join(1, 1, OLD));
         keys.use(join(2, 2, OLD));
         keys.use(join(3, 3, NEW));
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
 
         for (int node = 3; node >= 1; node--) {
             KeyId key = found.charAt(node - 1) == '1' ? OLD : NEW;
@@ -153,7 +154,7 @@ class NodeKeysTableTest {
     void aSecondRestoreStillKnowsTheUnclaimedKeys() {
         restoreVoters();
         keys.use(join(1, 4, key(4)));
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
 
         keys.use(join(1, 5, key(4)));
         keys.use(join(3, 6, key(3)));
@@ -167,7 +168,7 @@ class NodeKeysTableTest {
         for (int node = 1; node <= voters; node++) {
             keys.use(join(node, node, key(node)));
         }
-        keys.onRestored();
+        keys.onWentBack(WayBack.RESTORE);
     }
 
     private static KeyId key(int number) {

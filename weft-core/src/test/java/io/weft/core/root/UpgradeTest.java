@@ -97,6 +97,9 @@ class UpgradeTest {
 
     private record Steps(List<Integer> heard) implements RootPart {
         @Override
+        public void onWentBack(WayBack way) {}
+
+        @Override
         public String name() {
             return "steps";
         }
