@@ -1,12 +1,12 @@
 package io.weft.core.access;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
@@ -99,9 +99,9 @@ public final class NodeKeys implements RootPart {
     @Override
     public void onWentBack(WayBack way) {
         if (way == WayBack.RESTORE) {
-        restored.putAll(keys);
-        keys.clear();
-        ends.load(List.of());
+            restored.putAll(keys);
+            keys.clear();
+            ends.load(List.of());
         }
     }
 

@@ -1,6 +1,5 @@
 package io.weft.core.access;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
@@ -8,6 +7,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;

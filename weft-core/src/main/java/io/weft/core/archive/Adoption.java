@@ -1,10 +1,10 @@
 package io.weft.core.archive;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.JobMessages.Adopted;
 import io.weft.core.history.Origin;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;

@@ -2,7 +2,6 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.JobMessages.Adopted;
 import io.weft.core.archive.JobMessages.AnnounceBackup;
@@ -29,6 +28,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;

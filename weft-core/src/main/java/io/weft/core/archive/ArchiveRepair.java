@@ -2,12 +2,12 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.UncheckedArchive;
@@ -173,7 +173,9 @@ public final class ArchiveRepair implements RootPart {
     /** A backup and a cut have every file that they list, and a promoted standby has no object store. */
     @Override
     public void onWentBack(WayBack way) {
-        if (way == WayBack.OLD_LOG && root.view().hasFormat(5) && ArchiveBounds.in(root.view()).inUse()) {
+        if (way == WayBack.OLD_LOG
+                && root.view().hasFormat(5)
+                && ArchiveBounds.in(root.view()).inUse()) {
             archive.leases.fence(lease -> true);
             root.change(ViewChange.FactSet.of(new UncheckedArchive(true)));
         }

@@ -1,12 +1,12 @@
 package io.weft.core.archive;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Upgrade;

@@ -1,8 +1,8 @@
 package io.weft.core.archive;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
@@ -65,9 +65,9 @@ final class Ownership implements RootPart {
     @Override
     public void onWentBack(WayBack way) {
         if (way == WayBack.RESTORE) {
-        folders.clear();
-        marks.clear();
-        owesMark = false;
+            folders.clear();
+            marks.clear();
+            owesMark = false;
         }
     }
 

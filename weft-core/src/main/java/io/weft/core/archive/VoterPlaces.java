@@ -1,6 +1,5 @@
 package io.weft.core.archive;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.history.Origin;
 import io.weft.core.host.Host;
@@ -9,6 +8,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
@@ -124,7 +124,7 @@ public final class VoterPlaces implements RootPart {
     @Override
     public void onWentBack(WayBack way) {
         if (way == WayBack.RESTORE) {
-        places.clear();
+            places.clear();
         }
     }
 

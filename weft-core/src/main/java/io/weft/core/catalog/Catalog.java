@@ -1,6 +1,5 @@
 package io.weft.core.catalog;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -17,6 +16,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;

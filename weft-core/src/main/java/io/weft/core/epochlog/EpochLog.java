@@ -1,6 +1,5 @@
 package io.weft.core.epochlog;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +25,7 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Partner;

@@ -1,6 +1,5 @@
 package io.weft.core.lag;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.legacy.SummaryTable;
@@ -9,6 +8,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.IndexPlan;
 import io.weft.core.topicindex.Indexers;

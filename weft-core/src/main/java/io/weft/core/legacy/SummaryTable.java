@@ -3,7 +3,6 @@ package io.weft.core.legacy;
 import static io.weft.core.legacy.SummaryMessages.WHOLE_LOG;
 import static io.weft.core.legacy.TallyMessages.WHOLE_TOPIC;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.LegacyRetention.Wait;
@@ -22,6 +21,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;

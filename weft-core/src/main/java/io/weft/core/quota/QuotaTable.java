@@ -2,7 +2,6 @@ package io.weft.core.quota;
 
 import static io.weft.protocol.admin.QuotaMessages.EVERY_USER;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.access.UserTable;
 import io.weft.core.api.FrontRoutes;
@@ -17,6 +16,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.topic.OwnerLimit;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;

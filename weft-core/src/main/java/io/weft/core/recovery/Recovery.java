@@ -1,6 +1,5 @@
 package io.weft.core.recovery;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -24,6 +23,7 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.LostCounts;

@@ -18,7 +18,6 @@ import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.Partner;
 import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Tree;
 import io.weft.protocol.time.Times;
@@ -58,6 +57,7 @@ public final class CopyManager {
     private final DiskLoops disk;
     private final KeptCheckpoints kept;
     private final SparedCopies forBackups;
+    private final UnclosedCopies unclosed;
     private final long retentionBytes;
     private final HeldSegments listed = new HeldSegments();
     /** Copies whose fate has not been asked, or was not decided. */
@@ -108,6 +108,7 @@ public final class CopyManager {
         this.disk = disk;
         this.kept = kept;
         this.forBackups = new SparedCopies(cluster, store, disk);
+        this.unclosed = new UnclosedCopies(cluster, store);
         kept.onReleased(this::reconsider);
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
@@ -122,6 +123,10 @@ public final class CopyManager {
     /** The copies that the catalog lists, as far as this node knows. */
     HeldSegments listed() {
         return listed;
+    }
+
+    UnclosedCopies unclosed() {
+        return unclosed;
     }
 
     boolean isInventoried() {
@@ -175,6 +180,7 @@ public final class CopyManager {
     /** The copy stays until others have replaced it, since its other records may be the last good ones. */
     void onDamaged(long segment) {
         store.distrust(segment);
+        unclosed.onDamaged(segment);
         listed.remove(segment);
         missing.add(segment);
     }
@@ -203,6 +209,7 @@ public final class CopyManager {
             }
         }
         if (!busy) {
+            unclosed.listedInVain().forEach(missing::add);
             step();
         }
     }
@@ -215,7 +222,6 @@ public final class CopyManager {
             listed.clear();
             unfit.clear();
             unsettled.addAll(LongArrayList.wrap(store.segments()));
-            noteMissingOnStandby();
         }
         unsettled.addAll(LongArrayList.wrap(store.takeCreated()));
         unsettled.addAll(reconsidered);
@@ -258,16 +264,6 @@ public final class CopyManager {
                                 closed.length > 0 || !Arrays.equals(fates.floors(), floors),
                                 () -> onFates(fates, view)));
             }
-        }
-    }
-
-    /** There a segment stays unclosed through a restart, so the inventory does not list it. A copy that is here is checked when it closes. */
-    private void noteMissingOnStandby() {
-        if (Partner.isReadOnly(cluster.view())) {
-            cluster.view().unclosedSegments().values().stream()
-                    .filter(segment -> !store.has(segment.id())
-                            && segment.replicas().stream().anyMatch(replica -> replica.node() == self.node()))
-                    .forEach(segment -> missing.add(segment.id()));
         }
     }
 

@@ -270,6 +270,7 @@ public final class Repairer {
                 if (segment.kind() == Kind.BATCHES) {
                     store.onBatches(segment.id(), loop.nowNs());
                 }
+                manager.unclosed().onRebuilt(segment.id(), segment.length());
                 end();
                 reply.send(new Done());
                 return;

@@ -162,7 +162,7 @@ public final class Scrubber {
                 return check;
             }
         }
-        nextPass = store.openSegments();
+        nextPass = manager.unclosed().segments();
         nextPassNs = nowNs + Math.max(BETWEEN_PASSES_NS, nowNs - passSinceNs);
         return null;
     }
@@ -190,7 +190,7 @@ public final class Scrubber {
     /** Null for a copy that does not count, or whose length the keeper has yet to learn. */
     private @Nullable Check begin(long segment) {
         Closed listed = manager.listed().get(segment);
-        int length = listed != null ? listed.length() : store.openBytes(segment);
+        int length = listed != null ? listed.length() : manager.unclosed().goodBytes(segment);
         return length == 0 ? null : new Check(segment, length, listed == null);
     }
 
@@ -208,7 +208,7 @@ public final class Scrubber {
         check.offset = reached;
         // An open copy may have been sealed and cut short meanwhile, and any copy may have been deleted.
         boolean current = check.open
-                ? store.openBytes(check.segment) > 0
+                ? manager.unclosed().goodBytes(check.segment) > 0
                 : manager.listed().get(check.segment) != null;
         if (reached == CopyChecker.BAD && current) {
             LOG.warn("The copy of segment {} is damaged, and will be made again from the others", check.segment);

@@ -1,6 +1,5 @@
 package io.weft.core.retention;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -11,6 +10,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.ArchiveBounds;

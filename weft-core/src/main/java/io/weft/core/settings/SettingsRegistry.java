@@ -1,6 +1,5 @@
 package io.weft.core.settings;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings.Role;
@@ -8,6 +7,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;

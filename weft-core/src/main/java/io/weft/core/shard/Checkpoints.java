@@ -1,12 +1,12 @@
 package io.weft.core.shard;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.epoch.Granted;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.segment.RecordRef;

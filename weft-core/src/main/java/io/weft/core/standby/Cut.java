@@ -7,6 +7,7 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Sized;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -50,7 +51,18 @@ record Cut(
         }
     }
 
-    record Broker(int node, String address) {}
+    record Broker(int node, String address) {
+        /** Those that some rows name, if they are up. */
+        static List<Broker> allOf(List<Row> rows, ClusterView view) {
+            return rows.stream()
+                    .flatMapToInt(row -> Arrays.stream(row.nodes()))
+                    .distinct()
+                    .mapToObj(view.members()::get)
+                    .filter(member -> member != null && member.up())
+                    .map(member -> new Broker(member.id(), member.address()))
+                    .toList();
+        }
+    }
 
     /** With only what the standby's root must still do to its segments. */
     Cut toLoad(List<Row> differing, long[] dropped) {

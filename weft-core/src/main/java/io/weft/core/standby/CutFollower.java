@@ -184,12 +184,13 @@ final class CutFollower {
     private CompletableFuture<CutPage> onRefused(AskCut ask, Throwable thrown) {
         Failure failure = Steps.cause(thrown);
         CompletableFuture<CutPage> failed = CompletableFuture.failedFuture(thrown);
+        problem = failure.message();
         if (ask.handOver() && failure.code() == Failure.Code.INVALID) {
             handOverRefusal = failure;
         }
         return failure.code() == Failure.Code.NOT_FOUND
                 ? leadership.commit(new EndPair(ask.standby().id())).thenCompose(done -> failed)
-                : failed;
+                : copier.repairUnclosed().handle((done, unrepaired) -> done).thenCompose(tried -> failed);
     }
 
     private CompletableFuture<Cut> readRest(CutPage first) {

@@ -226,7 +226,7 @@ final class CutSource {
     Growth onAskGrowth(AskGrowth ask) {
         List<Row> rows =
                 ask.pair() == pair.partner().id() ? pair.segments.unclosedRows().toList() : List.of();
-        return new Growth(rows, brokersOf(rows));
+        return new Growth(rows, Cut.Broker.allOf(rows, root.view()));
     }
 
     CutPage onRead(ReadCut read) {
@@ -345,7 +345,7 @@ final class CutSource {
                         Arrays.stream(ids)
                                 .filter(id -> !pair.segments.isClosed(id))
                                 .toArray(),
-                        brokersOf(rows)));
+                        Cut.Broker.allOf(rows, root.view())));
         taken.keySet().retainAll(Set.of(ask.loaded().ticket()));
         taken.put(
                 latestTicket,
@@ -354,16 +354,6 @@ final class CutSource {
                         new LongLinkedOpenHashSet()));
         pair.onCut.accept(latestTicket);
         return onRead(new ReadCut(latestTicket, 0));
-    }
-
-    private List<Cut.Broker> brokersOf(List<Row> rows) {
-        return rows.stream()
-                .flatMapToInt(row -> Arrays.stream(row.nodes()))
-                .distinct()
-                .mapToObj(root.view().members()::get)
-                .filter(member -> member != null && member.up())
-                .map(member -> new Cut.Broker(member.id(), member.address()))
-                .toList();
     }
 
     private void onChanged(long segment) {

@@ -109,14 +109,25 @@ final class SegmentCopier {
 
     /** It ends when f+1 brokers have synced all that the cut refers to. */
     CompletableFuture<Void> copy(Cut cut) {
-        Queue<Row> left = cut.rows().stream()
+        Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
+        return copy(cut.rows(), sourcesAt(site, cut.brokers()));
+    }
+
+    /** Repairs unclosed segments from the standby's own copies, which a cut would do otherwise. */
+    CompletableFuture<Void> repairUnclosed() {
+        List<Row> rows = segments.unclosedRows()
+                .filter(row -> !holders(row.segment().id()).isEmpty())
+                .toList();
+        return copy(rows, sourcesAt(Source.Site.OWN, Cut.Broker.allOf(rows, root.view())));
+    }
+
+    private CompletableFuture<Void> copy(List<Row> rows, Function<Row, Source> sources) {
+        Queue<Row> left = rows.stream()
                 .filter(this::isLacking)
                 .sorted(Comparator.comparingLong(row -> -row.segment().id()))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         growing.clear();
         bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
-        Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
-        Function<Row, Source> sources = sourcesAt(site, cut.brokers());
         return Steps.repeat(loop, () -> left.isEmpty() ? completedFuture(false) : copyWave(nextWave(left), sources));
     }
 

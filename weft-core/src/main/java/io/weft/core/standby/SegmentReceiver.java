@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a standby's copies longer, on one loop of a broker's {@code STORE} service. It fetches the new records, which checks them, and appends
  * them as a writer's would be.
  *
- * <p>Only a copy that this loop has written from its start can grow. Any other is made again beside the old one, as in a repair.
+ * <p>Only a copy that this loop has written from its start, and in which no damage has been found, can grow. Any other is made again beside the old one, as in a repair.
  */
 public final class SegmentReceiver {
     static final int STEP_BYTES = 8 << 20;
@@ -168,6 +168,10 @@ public final class SegmentReceiver {
         }
 
         void step() {
+            if (store.isDistrusted(order.segment.id())) {
+                end(new Failure(Failure.Code.NOT_FOUND, "the broker's copy is damaged"));
+                return;
+            }
             waiters.stream()
                     .filter(waiter -> waiter.length <= durable)
                     .forEach(waiter -> waiter.reply.send(new Done()));

@@ -1,6 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -15,6 +14,7 @@ import io.weft.core.root.Mirror;
 import io.weft.core.root.Requests;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.WayBack;
 import io.weft.core.standby.CutMessages.AskCut;
 import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
@@ -191,7 +191,7 @@ public final class Standby implements RootPart {
     @Override
     public void onWentBack(WayBack way) {
         if (way == WayBack.RESTORE) {
-        pair.onRestored();
+            pair.onRestored();
         }
     }
 

@@ -162,6 +162,11 @@ public final class DiskSet implements SegmentStore {
     }
 
     @Override
+    public boolean isDistrusted(long segment) {
+        return holder(segment).isDistrusted(segment);
+    }
+
+    @Override
     public void seal(long segment, int length, boolean keepsTail) throws IOException {
         Rivals rivals = new Rivals(disks, segment);
         if (rivals.areSeveral()) {

@@ -210,6 +210,11 @@ public final class DiskStore implements SegmentStore {
     }
 
     @Override
+    public boolean isDistrusted(long segment) {
+        return !copyOrEmpty(segment).trusted;
+    }
+
+    @Override
     public void seal(long segment, int length, boolean keepsTail) throws IOException {
         Copy copy = table.find(segment);
         if (copy == null) {

@@ -46,6 +46,9 @@ public interface SegmentStore {
     /** Has a copy read through before it is sealed. */
     void distrust(long segment);
 
+    /** Whether a copy is absent, is from before this process, or has been distrusted. */
+    boolean isDistrusted(long segment);
+
     /**
      * Ends a whole copy at the length of its closed segment. For the keeper's disk loop.
      *

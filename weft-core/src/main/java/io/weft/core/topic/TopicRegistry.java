@@ -2,7 +2,6 @@ package io.weft.core.topic;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
@@ -15,6 +14,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.core.settings.SharedSetting;
 import io.weft.core.topic.OldTopicList.UnlistTopics;

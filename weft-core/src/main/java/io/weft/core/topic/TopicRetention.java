@@ -3,13 +3,13 @@ package io.weft.core.topic;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.ShardSettings;
 import io.weft.core.topic.AgeMarks.SavedMarks;

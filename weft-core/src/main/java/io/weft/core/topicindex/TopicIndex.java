@@ -1,6 +1,5 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
@@ -9,6 +8,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.topicindex.IndexMessages.AskIndex;
 import io.weft.core.topicindex.IndexMessages.BeginOffsets;
@@ -297,9 +297,9 @@ public final class TopicIndex implements RootPart {
     @Override
     public void onWentBack(WayBack way) {
         if (way == WayBack.PROMOTION) {
-        Numbering numbering = plan.numbering().withBaseAt(root.end());
-        noteRebased(numbering);
-        set(plan.withNumbering(numbering));
+            Numbering numbering = plan.numbering().withBaseAt(root.end());
+            noteRebased(numbering);
+            set(plan.withNumbering(numbering));
         }
     }
 

@@ -1,10 +1,10 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.root.WayBack;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;

@@ -3,12 +3,12 @@ package io.weft.core.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.core.root.WayBack;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.access.NodeKeys.UseKey;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootMachine;
+import io.weft.core.root.WayBack;
 import io.weft.core.view.Member;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AccessMessages.KeyId;
