@@ -60,6 +60,14 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [sealed-copies-differ](storage/sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
 | [seek-after-trim-keeps-position-past-end](reading/seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
 
+## Fixed in 0.7
+
+| Bug | What happened |
+| --- | --- |
+| [report-spring-skips-input-at-rebalance](report-spring-skips-input-at-rebalance.md) | Spring's transactional listener skipped input when a member joined |
+| [report-topic-deletion-loses-flinks-other-records](report-topic-deletion-loses-flinks-other-records.md) | Deleting one topic made Flink lose checkpointed records of another |
+| [txn-deletion-blocks-the-commit-it-waits-for](txn-deletion-blocks-the-commit-it-waits-for.md) | A topic's deletion blocked the commit that it waited for |
+
 ## Fixed in 0.6
 
 | Bug | What happened |

@@ -26,7 +26,7 @@ public final class KafkaGroups {
 
     /**
      * It is never stored. A group that holds offsets for open transactions is described with it, and its note has their names, with spaces
-     * between. A write that removes it waits until all of those have been decided.
+     * between. A write that removes it, as a listener of release 0.6 sends, waits until all of those have been decided.
      */
     public static final String PENDING = "#pending";
 
@@ -131,12 +131,5 @@ public final class KafkaGroups {
             });
         }
         return committed;
-    }
-
-    /** Makes a write wait until the group holds nothing for a transaction. See {@link #PENDING}. */
-    public static Map<String, Offset> afterTransactions(Map<String, Offset> write) {
-        Map<String, Offset> all = new HashMap<>(write);
-        all.put(PENDING, new Offset(-1, ""));
-        return all;
     }
 }

@@ -31,7 +31,7 @@ public final class TransactionRequests {
      * A group's shard asks about a transaction that it has a commit pending for. One that is not known, or is another principal's, counts
      * as aborted.
      *
-     * @param abort whether it is to be aborted if it is open
+     * @param abort whether it is to be aborted if it is open, which a Kafka producer's never is
      */
     @Tag(0x7C0D3F19)
     public record AskDecision(TransactionId id, long principal, boolean abort) implements Request<TransactionStatus> {}
@@ -45,9 +45,28 @@ public final class TransactionRequests {
             String group, TransactionId id, @Added long[] tickets) implements GroupRequest<Done> {}
 
     /**
-     * The leader waits for the transactions that may have staged a batch for topics which are being deleted. It fails as unavailable while
-     * one of them is open. They are chosen when the shard first sees the {@code round}, and get a few seconds to end.
+     * The leader waits for the transactions that may have staged a batch for topics which are being deleted. They are chosen when the shard
+     * first sees the {@code round}, whose topics may then become fewer. Weft's own get a few seconds to end, and Kafka's all their time.
      */
+    @Tag(0x3E91B5A7)
+    public record AskAwaitedTopics(int firstBucket, long generation, long round, long[] topics)
+            implements Request<AwaitedTopics> {
+        @Override
+        public int release() {
+            return 7;
+        }
+    }
+
+    /** The topics that wait for one of Weft's own transactions, and those that wait for one of Kafka's. */
+    public record AwaitedTopics(long[] briefly, long[] untilEnded) {
+        public static final AwaitedTopics NONE = new AwaitedTopics(new long[0], new long[0]);
+
+        public boolean isEmpty() {
+            return briefly.length == 0 && untilEnded.length == 0;
+        }
+    }
+
+    /** The same before format 7. It fails as unavailable while any topic waits. */
     @Tag(0x64A3C85B)
     public record AwaitTransactions(int firstBucket, long generation, long round, long[] topics)
             implements Request<Done> {}

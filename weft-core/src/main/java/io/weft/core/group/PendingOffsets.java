@@ -30,8 +30,8 @@ import java.util.stream.Collectors;
  * The named offsets that one bucket's groups hold for the transactions of Kafka's producers, oldest first.
  *
  * <p>It keeps true that they take effect exactly if their transaction is committed with their ticket, in the order in which they and
- * plain commits were written; and that until this is known, their group is neither deleted nor hands out partitions. So no member restores
- * its state or reads an offset while its predecessor's transaction can still be committed. Whatever waits for a second has that aborted.
+ * plain commits were written; and that until this is known, they are described as unstable and their group is not deleted. It has no
+ * transaction aborted, since Kafka's programs do not expect that.
  */
 final class PendingOffsets {
     private static final int MAX_BYTES = 1 << 20;
@@ -57,7 +57,6 @@ final class PendingOffsets {
 
         // Soft state.
         long ticksToAsk = PATIENCE_TICKS;
-        int awaitedTicks;
         boolean asking;
 
         Pending(String group, Held held) {
@@ -118,7 +117,9 @@ final class PendingOffsets {
             throw new Refusal(Failure.Code.FENCED, "group " + request.group() + " has another coordinator");
         } else if (request.fence() > group.fence()) {
             int more = request.held().stream().mapToInt(PendingOffsets::bytes).sum();
-            if (bucket.state().pendingOffsets().bytes + more > MAX_BYTES) {
+            if (more > MAX_BYTES) {
+                throw new Refusal(Failure.Code.INVALID, "a transaction's offsets and their notes may take 1 MiB");
+            } else if (bucket.state().pendingOffsets().bytes + more > MAX_BYTES) {
                 throw PendingCommits.noRoom();
             }
             CommitOffsets fence = new CommitOffsets(
@@ -170,7 +171,7 @@ final class PendingOffsets {
                 offsets);
     }
 
-    /** Whether a change must wait for what its group holds. If so, that is decided within about a second. */
+    /** Whether a change must wait for what its group holds. */
     boolean holdsBack(GroupMessages.Change change) {
         boolean waits = !pending.isEmpty()
                 && (change instanceof DeleteGroup
@@ -180,14 +181,13 @@ final class PendingOffsets {
                                         .anyMatch(name -> name.equals(KafkaGroups.PENDING)
                                                 || name.equals(GroupMessages.FORGET))));
         List<Pending> own = waits ? of(change.group()) : List.of();
-        own.forEach(each -> each.awaitedTicks = Math.max(1, each.awaitedTicks));
+        own.forEach(each -> each.ticksToAsk = 0);
         return !own.isEmpty();
     }
 
     void onTick(Owned<GroupTable> bucket) {
         for (Pending each : pending) {
-            each.awaitedTicks += each.awaitedTicks > 0 ? 1 : 0;
-            if (!each.asking && (each.awaitedTicks > 0 || --each.ticksToAsk < 0)) {
+            if (!each.asking && --each.ticksToAsk < 0) {
                 ask(bucket, each);
             }
         }
@@ -199,7 +199,7 @@ final class PendingOffsets {
         about.ticksToAsk = PATIENCE_TICKS;
         bucket.ask(
                 transaction.bucket(),
-                new AskDecision(transaction, about.held.principal(), about.awaitedTicks > PATIENCE_TICKS),
+                new AskDecision(transaction, about.held.principal(), false),
                 status -> {
                     about.asking = false;
                     if (!status.open()) {

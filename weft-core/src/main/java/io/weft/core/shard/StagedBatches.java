@@ -6,6 +6,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.OrderedBatch;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
 
@@ -66,16 +67,20 @@ final class StagedBatches {
     }
 
     /** The entry of a batch with several topics does not say exactly which. */
-    boolean mayHaveAnyOf(LongSet topics) {
-        long bits = topics.longStream()
-                .map(topic -> DigestHeader.bitOf(Topics.bucket(topic)))
-                .reduce(0, (some, more) -> some | more);
-        boolean[] found = {false};
-        forEach(batch -> found[0] |= !batch.digest.isKnown()
-                || (batch.digest.hasOneTopic()
-                        ? topics.contains(batch.digest.topic())
-                        : (batch.digest.topicBits() & bits) != 0));
-        return found[0];
+    LongSet possibleAmong(LongSet topics) {
+        LongSet certain = new LongOpenHashSet();
+        long[] bits = {0};
+        forEach(batch -> {
+            if (!batch.digest.isKnown()) {
+                bits[0] = -1;
+            } else if (batch.digest.hasOneTopic()) {
+                certain.add(batch.digest.topic());
+            } else {
+                bits[0] |= batch.digest.topicBits();
+            }
+        });
+        return LongOpenHashSet.toSet(topics.longStream()
+                .filter(topic -> certain.contains(topic) || (DigestHeader.bitOf(Topics.bucket(topic)) & bits[0]) != 0));
     }
 
     void save(ByteBuf out) {

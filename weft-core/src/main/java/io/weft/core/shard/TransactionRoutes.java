@@ -4,8 +4,10 @@ import io.weft.core.api.FrontRoutes;
 import io.weft.core.api.RequestLimiter;
 import io.weft.core.context.Cluster;
 import io.weft.core.context.ShardRouter;
+import io.weft.core.context.TransactionRequests.AskAwaitedTopics;
 import io.weft.core.context.TransactionRequests.AskDecision;
 import io.weft.core.context.TransactionRequests.AwaitTransactions;
+import io.weft.core.context.TransactionRequests.AwaitedTopics;
 import io.weft.core.context.TransactionRequests.EndAs;
 import io.weft.core.context.TransactionRequests.OpenAs;
 import io.weft.core.context.TransactionRequests.TransactionStatus;
@@ -94,6 +96,13 @@ public final class TransactionRoutes {
                         shard -> shard.isCongested() || shard.info.generation() != await.generation(),
                         reply,
                         shard -> shard.transactions.awaitForDeletion(await, reply)));
+        routes.onRequest(
+                AskAwaitedTopics.class,
+                (AskAwaitedTopics ask, Reply<AwaitedTopics> reply) -> lane.withOwner(
+                        ask.firstBucket(),
+                        shard -> shard.isCongested() || shard.info.generation() != ask.generation(),
+                        reply,
+                        shard -> shard.transactions.tellAwaited(ask, reply)));
         addKafkas(routes, lane);
     }
 

@@ -1,7 +1,9 @@
 package io.weft.core.shard;
 
+import io.weft.core.context.TransactionRequests.AskAwaitedTopics;
 import io.weft.core.context.TransactionRequests.AskDecision;
 import io.weft.core.context.TransactionRequests.AwaitTransactions;
+import io.weft.core.context.TransactionRequests.AwaitedTopics;
 import io.weft.core.context.TransactionRequests.EndAs;
 import io.weft.core.context.TransactionRequests.OpenAs;
 import io.weft.core.context.TransactionRequests.TransactionStatus;
@@ -177,7 +179,7 @@ final class Transactions {
         Transactor found = find(ask.id());
         Transactor transactor = found != null && found.opened.principal() == ask.principal() ? found : null;
         if (transactor != null && isUndecided(transactor, ask.id())) {
-            if (ask.abort() || journal.isOutdated(transactor)) {
+            if ((ask.abort() && transactor.producer == null) || journal.isOutdated(transactor)) {
                 journal.abort(transactor, AbortCause.KEYS_MOVED);
             } else if (!transactor.open) {
                 journal.record(transactor, new TransactorChange.Aged(transactor.epoch(), 0));
@@ -203,19 +205,45 @@ final class Transactions {
         reply.send(new TransactionPage(found, number));
     }
 
-    void awaitForDeletion(AwaitTransactions await, Reply<Done> reply) {
-        if (await.round() != deletionRound) {
-            deletionRound = await.round();
-            LongSet topics = new LongOpenHashSet(await.topics());
-            journal.busy().stream()
-                    .filter(transactor -> transactor.awaitedUntilNs == 0 && transactor.staged.mayHaveAnyOf(topics))
-                    .forEach(transactor -> transactor.awaitedUntilNs = transactor.ageNs() + Times.LONG_CALL_NS);
-        }
-        if (journal.busy().stream().anyMatch(transactor -> transactor.awaitedUntilNs > 0)) {
-            reply.fail(AWAITED);
+    void tellAwaited(AskAwaitedTopics ask, Reply<AwaitedTopics> reply) {
+        AwaitedTopics answer = awaited(ask.round(), new LongOpenHashSet(ask.topics()));
+        if (answer.briefly().length == 0 && answer.untilEnded().length < ask.topics().length) {
+            slices.reply(reply, () -> answer);
         } else {
-            slices.reply(reply, Done::new);
+            // No deletion is settled on this answer.
+            reply.send(answer);
         }
+    }
+
+    void awaitForDeletion(AwaitTransactions await, Reply<Done> reply) {
+        if (awaited(await.round(), new LongOpenHashSet(await.topics())).isEmpty()) {
+            slices.reply(reply, Done::new);
+        } else {
+            reply.fail(AWAITED);
+        }
+    }
+
+    /** Flink cannot send a checkpoint's records again, so no deletion aborts one of Kafka's. */
+    private AwaitedTopics awaited(long round, LongSet topics) {
+        LongSet briefly = new LongOpenHashSet();
+        LongSet untilEnded = new LongOpenHashSet();
+        for (Transactor transactor : journal.busy()) {
+            if (round != deletionRound) {
+                transactor.awaitedFor = transactor.staged.possibleAmong(topics);
+                transactor.awaitedUntilNs = transactor.ageNs() + Times.LONG_CALL_NS;
+            }
+            LongSet awaited =
+                    LongOpenHashSet.toSet(transactor.awaitedFor.longStream().filter(topics::contains));
+            if (transactor.producer != null) {
+                untilEnded.addAll(awaited);
+            } else if (transactor.ageNs() < transactor.awaitedUntilNs) {
+                briefly.addAll(awaited);
+            } else if (!awaited.isEmpty()) {
+                journal.abort(transactor, AbortCause.TOPIC_DELETED);
+            }
+        }
+        deletionRound = round;
+        return new AwaitedTopics(briefly.toLongArray(), untilEnded.toLongArray());
     }
 
     /** Ages count ticks, so a timeout may be late and is never early. */
@@ -247,8 +275,6 @@ final class Transactions {
         long timeoutNs = TimeUnit.MILLISECONDS.toNanos(transactor.opened.timeoutMs());
         if (transactor.ageNs() >= timeoutNs) {
             journal.abort(transactor, AbortCause.TIMED_OUT);
-        } else if (transactor.awaitedUntilNs > 0 && transactor.ageNs() >= transactor.awaitedUntilNs) {
-            journal.abort(transactor, AbortCause.TOPIC_DELETED);
         } else {
             if (transactor.unrecordedAgeNs > Math.max(Times.TICK_NS, timeoutNs / PARTS_OF_TIMEOUT)
                     && !slices.isShortOfSpace()) {

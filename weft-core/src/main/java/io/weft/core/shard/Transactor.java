@@ -5,6 +5,7 @@ import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,11 @@ final class Transactor {
 
     /** Likewise, when it last ended a transaction at that producer's request. */
     long endedNs = Long.MIN_VALUE;
-    /** At this age it is aborted, so that a deletion of topics can end. It is 0 if none waits for it. */
+
+    /** The ids of the topics whose deletion waits for it. */
+    LongSet awaitedFor = LongSet.of();
+
+    /** From this age on it is aborted for those, unless it is Kafka's. */
     long awaitedUntilNs;
 
     boolean settling;
@@ -122,7 +127,7 @@ final class Transactor {
         staged = new StagedBatches();
         recordedAgeNs = 0;
         unrecordedAgeNs = 0;
-        awaitedUntilNs = 0;
+        awaitedFor = LongSet.of();
         if (producer != null) {
             producer.begun = false;
             producer.groups.clear();

@@ -27,7 +27,9 @@ import io.weft.protocol.topicindex.Place;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * asks the topic index where each topic's messages end. It reads no file, so nothing that the archive has lost can mislead it.
  *
  * <p>It cannot wait for a batch that a shard holds, since the one before it may be waiting for the deletion. Such a batch brings its
- * topic back at once. It does wait for transactions that may have staged a batch of the topic, whose shards abort them after a few seconds.
+ * topic back at once. It does {@linkplain TransactionWait wait for transactions} that may have staged a batch of the topic.
  */
 final class DeletionCheck {
     private final Leadership leadership;
@@ -47,12 +49,16 @@ final class DeletionCheck {
     private final String address;
     private final TransactionWait transactions;
     private final Backoff backoff = new Backoff(Times.FIRST_RETRY_NS, Times.RETRY_NS);
+
+    /** Those that their last round left unsettled, in the order of that. They let the others go first. */
+    private final Set<String> passedOver = new LinkedHashSet<>();
+
     private @Nullable Weft client;
     private boolean running;
 
     DeletionCheck(
             Leadership leadership, RootState root, TopicRegistry topics, String address, BooleanSupplier hasPins) {
-        this.transactions = new TransactionWait(leadership, root, hasPins);
+        this.transactions = new TransactionWait(leadership, root, topics, hasPins);
         this.leadership = leadership;
         this.root = root;
         this.topics = topics;
@@ -70,7 +76,13 @@ final class DeletionCheck {
         }
         List<Topic> round = new ArrayList<>();
         int lookups = 0;
-        for (String name : topics.unsettled()) {
+        passedOver.retainAll(topics.unsettled());
+        List<String> names = new ArrayList<>(topics.unsettled());
+        names.removeAll(passedOver);
+        names.addAll(passedOver);
+        for (String name : names) {
+            passedOver.remove(name);
+            passedOver.add(name);
             Topic topic = requireNonNull(topics.find(name));
             round.add(topic);
             lookups += Lookup.partsByFloor(topic).length;
@@ -95,7 +107,7 @@ final class DeletionCheck {
             if (leadership.isActive() && drained.size() == brokers.size() && areLostBrokersFenced()) {
                 LongSet held = LongOpenHashSet.toSet(
                         drained.values().stream().flatMapToLong(broker -> LongStream.of(broker.held())));
-                transactions.await(ask.topics(), () -> count(round, held));
+                transactions.await(round, free -> count(free, held));
             } else {
                 later(() -> drain(round, deletion));
             }
@@ -111,6 +123,10 @@ final class DeletionCheck {
     }
 
     private void count(List<Topic> round, LongSet held) {
+        if (round.isEmpty()) {
+            later(this::endRound);
+            return;
+        }
         if (client == null) {
             client = Internals.inNode(List.of(leadership.loop()), address);
             leadership.onEnd(client::closeAsync);

@@ -43,7 +43,9 @@ import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -65,7 +67,7 @@ public final class TopicRegistry implements RootPart {
     static final Failure ADOPTED = new Failure(Failure.Code.FENCED, "the root has adopted the topics");
     static final Failure UNSETTLED = new Failure(
             Failure.Code.UNAVAILABLE,
-            "the cluster has yet to see whether a deleted topic has more messages: try again");
+            "the cluster has yet to see whether a deleted topic has more messages, as in an open transaction: try again");
 
     private static final Failure NOT_ADOPTED =
             new Failure(Failure.Code.UNAVAILABLE, "the root has yet to read its table of topics: try again");
@@ -80,6 +82,10 @@ public final class TopicRegistry implements RootPart {
     private final MemoryShare memory;
     private final OldTopicList old;
     private final DeletionWaiters waiters = new DeletionWaiters(this);
+
+    /** Soft state: the unsettled deletions that a later message waits for. Its sender keeps asking. */
+    private final Map<String, TopicStore.Deletion> wanted = new HashMap<>();
+
     private Supplier<@Nullable Failure> awaitedSettings = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
@@ -351,6 +357,7 @@ public final class TopicRegistry implements RootPart {
 
     private TopicRegistration.Registered use(RegisterTopics request) {
         Set<String> held = store == null ? Set.of() : editor().holdBack(request.topics(), request.viewVersion());
+        noteWanted(held, request.viewVersion());
         waiters.wake();
         List<String> used =
                 request.topics().stream().filter(name -> !held.contains(name)).toList();
@@ -368,6 +375,20 @@ public final class TopicRegistry implements RootPart {
                         .toList(),
                 List.copyOf(held),
                 takesIds && !hasRoom ? store().liveIds() : new long[0]);
+    }
+
+    private void noteWanted(Set<String> held, long viewVersion) {
+        wanted.keySet().retainAll(unsettled());
+        for (String name : held) {
+            TopicStore.Deletion deletion = requireNonNull(store().deletion(name));
+            if (viewVersion > deletion.viewVersion()) {
+                wanted.put(name, deletion);
+            }
+        }
+    }
+
+    boolean isWanted(String name) {
+        return wanted.containsKey(name) && wanted.get(name).equals(store().deletion(name));
     }
 
     private boolean isConditional(String name) {
@@ -404,6 +425,7 @@ public final class TopicRegistry implements RootPart {
         Topic topic = stillDeleted(command.name, command.version);
         if (topic != null) {
             editor().put(topic.withDeleted(Topic.NOT_DELETED));
+            waiters.wake();
         }
         return new Done();
     }

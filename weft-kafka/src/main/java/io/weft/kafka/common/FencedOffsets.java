@@ -79,8 +79,13 @@ public final class FencedOffsets {
     private static CompletableFuture<Taken> take(Groups groups, String name, int nodeId, long term) {
         FencedOffsets register = new FencedOffsets(groups, name, term << TERM_SHIFT | (long) nodeId << WRITE_BITS);
         return register.write(Map.of())
-                .thenCompose(fenced -> groups.describeAsync(name))
-                .thenApply(info -> new Taken(register, info.offsets()));
+                .thenCompose(fenced -> register.read())
+                .thenApply(offsets -> new Taken(register, offsets));
+    }
+
+    /** What the group has now, whoever holds the register. */
+    public CompletableFuture<Map<String, Offset>> read() {
+        return groups.describeAsync(name).thenApply(GroupInfo::offsets);
     }
 
     /** Writes take effect in order. One that fails as {@code FENCED} means that the register is no longer held. */

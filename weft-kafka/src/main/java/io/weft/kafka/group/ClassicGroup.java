@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * One Kafka group under the classic protocol: its members, its generation and its rebalance.
  *
  * <p>A commit is stored only if its member and generation are current, and under this coordinator's fence. A generation's
- * assignments are handed out only after its roster is stored behind every commit accepted before, and every transaction with such offsets has ended. So a partition's new
- * owner reads the last offset that its old owner will ever store, and a deposed coordinator can neither commit nor assign.
+ * assignments are handed out only after its roster is stored behind every commit accepted before. So a partition's new owner reads the last
+ * offset that its old owner will ever store, or {@linkplain HandOver waits} for its transaction, and a deposed coordinator can neither commit nor assign.
  *
  * <p>The oldest member leads. Refusals are thrown as Kafka's exceptions. At its limits it refuses new members.
  */
@@ -73,6 +73,7 @@ final class ClassicGroup {
     private final Idleness idleness;
     private final CommitOrder order;
     private final ClassicMembers members;
+    private final HandOver handOver;
     private State state;
     private String protocolType;
     private String protocol;
@@ -90,6 +91,7 @@ final class ClassicGroup {
         this.idleness = new Idleness(taken.offsets());
         Offset stored = taken.offsets().getOrDefault(GroupRoster.NAME, new Offset(0, ""));
         GroupRoster roster = GroupRoster.of(stored);
+        handOver = new HandOver(register, taken.offsets(), roster);
         generation = (int) stored.offset();
         members = new ClassicMembers(generation);
         protocolType = roster.protocolType();
@@ -136,17 +138,18 @@ final class ClassicGroup {
         return joined;
     }
 
-    CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request) {
+    CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
         ClassicMember member = current(request.memberId(), request.groupInstanceId(), request.generationId());
         if (state == State.JOINING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
-        } else if (state == State.STABLE) {
-            return completedFuture(assignment(member));
         }
         member.refuseSync(Errors.REBALANCE_IN_PROGRESS);
         CompletableFuture<SyncGroupResponseData> synced = new CompletableFuture<>();
         member.syncing = synced;
-        if (member == leader() && !assigned) {
+        member.waitsByItself = HandOver.waitsByItself(caller, protocol);
+        if (state == State.STABLE) {
+            answerSync(member);
+        } else if (member == leader() && !assigned) {
             assign(request.assignments());
         }
         return synced;
@@ -197,9 +200,10 @@ final class ClassicGroup {
             throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
         }
         idleness.onHold(offsets);
+        handOver.onHold();
         Principal user = caller.principal();
         return used(register.hold(transaction, user.id(), ticket, KafkaGroups.withReadScope(offsets, user.readScope())))
-                .copy();
+                .exceptionallyCompose(TransactionalOffsets::refusal);
     }
 
     /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
@@ -296,7 +300,7 @@ final class ClassicGroup {
 
     /** About what it takes on the heap. */
     long bytes() {
-        long bytes = OBJECT_BYTES + order.bytes();
+        long bytes = OBJECT_BYTES + order.bytes() + handOver.bytes();
         for (ClassicMember member : members.all()) {
             bytes += member.terms.bytes() + member.assignment.length;
         }
@@ -331,6 +335,7 @@ final class ClassicGroup {
                         || (overdue && state == State.SYNCING && !assigned && member.syncing == null))
                 .toList());
         completeJoinIfReady();
+        handOver.check(this::answerSyncs);
     }
 
     private void remove(List<ClassicMember> gone) {
@@ -405,42 +410,47 @@ final class ClassicGroup {
         }
         int stored = generation;
         GroupRoster roster = new GroupRoster(protocolType, protocol, seats);
-        write(KafkaGroups.afterTransactions(roster.toOffsets(stored)))
+        write(roster.toOffsets(stored))
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, roster.outline(), stored))
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, GroupRoster.EMPTY, stored))
                 .whenComplete((done, thrown) -> {
                     if (state == State.SYNCING && generation == stored && !isDeposed()) {
-                        onRosterStored(thrown == null);
+                        onRosterStored(roster, thrown == null);
                     }
                 });
     }
 
     private CompletableFuture<Void> writeIfFull(Throwable thrown, GroupRoster smaller, int stored) {
         return Futures.is(thrown, Failure.Code.FULL) && generation == stored
-                ? write(KafkaGroups.afterTransactions(Map.of(GroupRoster.NAME, smaller.toOffset(stored))))
+                ? write(Map.of(GroupRoster.NAME, smaller.toOffset(stored)))
                 : failedFuture(thrown);
     }
 
-    private void onRosterStored(boolean succeeded) {
+    private void onRosterStored(GroupRoster roster, boolean succeeded) {
         if (!succeeded) {
             rebalance();
             return;
         }
         state = State.STABLE;
-        for (ClassicMember member : members.all()) {
-            if (member.syncing != null) {
-                member.heardNs = loop.nowNs();
-                member.syncing.complete(assignment(member));
-                member.syncing = null;
-            }
-        }
+        handOver.onAssigned(roster);
+        handOver.check(this::answerSyncs);
+        answerSyncs();
     }
 
-    private SyncGroupResponseData assignment(ClassicMember member) {
-        return new SyncGroupResponseData()
-                .setProtocolType(protocolType)
-                .setProtocolName(protocol)
-                .setAssignment(member.assignment);
+    private void answerSyncs() {
+        members.all().forEach(this::answerSync);
+    }
+
+    private void answerSync(ClassicMember member) {
+        CompletableFuture<SyncGroupResponseData> synced = member.syncing;
+        if (state == State.STABLE && synced != null && (member.waitsByItself || !handOver.delays(member.assignment))) {
+            member.heardNs = loop.nowNs();
+            member.syncing = null;
+            synced.complete(new SyncGroupResponseData()
+                    .setProtocolType(protocolType)
+                    .setProtocolName(protocol)
+                    .setAssignment(member.assignment));
+        }
     }
 
     private CompletableFuture<Void> write(Map<String, Offset> offsets) {

@@ -23,6 +23,8 @@ final class ClassicMember {
     boolean resumed;
     /** Whether a request has named it. Until then its join may be one that its client had given up. */
     boolean hasUsedId;
+    /** See {@link HandOver}. */
+    boolean waitsByItself;
     /** The id that its instance had here when it came, if any. */
     String predecessor = "";
     /** When the connection of its first join was made, or else when it was resumed, by {@link System#nanoTime}. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 
 /** A generation's members and their assignments, as stored beside the offsets for the group's next coordinator. It names no protocol if they must join again. */
@@ -61,7 +63,8 @@ record GroupRoster(String protocolType, String protocol, List<Seat> seats) {
 
     List<GroupInfo.Member> shown() {
         return seats.stream()
-                .map(seat -> new GroupInfo.Member(shownId(seat.id), partitions(seat), OptionalLong.empty()))
+                .map(seat -> new GroupInfo.Member(
+                        shownId(seat.id), partitions(seat.assignment).size(), OptionalLong.empty()))
                 .toList();
     }
 
@@ -70,16 +73,16 @@ record GroupRoster(String protocolType, String protocol, List<Seat> seats) {
         return id.matches("[0-9a-f]{8}-.*") ? Long.parseLong(id.substring(0, 8), 16) : 0;
     }
 
-    /** Members other than consumers, such as Kafka Connect's, have assignments of their own kind. */
-    private int partitions(Seat seat) {
+    /** Named as their offsets are. Members other than consumers, such as Kafka Connect's, have assignments of their own kind. */
+    Set<String> partitions(byte[] assignment) {
         try {
             return protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)
-                    ? ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(seat.assignment))
-                            .partitions()
-                            .size()
-                    : 0;
+                    ? ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment)).partitions().stream()
+                            .map(Offsets::name)
+                            .collect(Collectors.toSet())
+                    : Set.of();
         } catch (RuntimeException e) {
-            return 0;
+            return Set.of();
         }
     }
 

@@ -127,7 +127,7 @@ public final class KafkaCoordinator {
                             .sum(),
                     false,
                     request.groupId());
-            return group.sync(request);
+            return group.sync(caller, request);
         });
     }
 
@@ -157,8 +157,12 @@ public final class KafkaCoordinator {
     }
 
     /** Sends a member of another history back to join, where it fails. */
-    void checkHistory(String memberId) {
-        memberIds.check(memberId, Errors.REBALANCE_IN_PROGRESS);
+    private void checkHistory(String memberId) {
+        checkHistory(memberId, Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    void checkHistory(String memberId, Errors refusal) {
+        memberIds.check(memberId, refusal);
     }
 
     /** Reads a group for a caller, without taking it. */

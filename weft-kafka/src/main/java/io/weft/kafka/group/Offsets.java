@@ -110,7 +110,8 @@ public final class Offsets {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             Caller caller, OffsetCommitRequestData request, Store store, boolean isPlain) {
-        coordinator.checkHistory(request.memberId());
+        coordinator.checkHistory(
+                request.memberId(), isPlain ? Errors.REBALANCE_IN_PROGRESS : Errors.ILLEGAL_GENERATION);
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<Row> rows = admit(caller, request, response);
         List<Row> foreign = rows.stream()
@@ -123,7 +124,10 @@ public final class Offsets {
                     for (int i = 0; i < shared.length; i++) {
                         if (foreign.get(i).committed.offset() > shared[i]) {
                             // It would make the group skip records of this history.
-                            foreign.get(i).answer.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+                            foreign.get(i)
+                                    .answer
+                                    .setErrorCode(
+                                            (isPlain ? Errors.OFFSET_OUT_OF_RANGE : Errors.ILLEGAL_GENERATION).code());
                         }
                     }
                     return store(
@@ -221,7 +225,7 @@ public final class Offsets {
         });
     }
 
-    private static String name(TopicPartition partition) {
+    static String name(TopicPartition partition) {
         return partition.topic() + "/" + partition.partition();
     }
 
@@ -347,7 +351,7 @@ public final class Offsets {
     }
 
     /** The names of the offsets that are held for open transactions. */
-    private static Set<String> pending(Map<String, Offset> offsets) {
+    static Set<String> pending(Map<String, Offset> offsets) {
         Offset held = offsets.get(KafkaGroups.PENDING);
         return held == null ? Set.of() : Set.copyOf(List.of(held.note().split(" ")));
     }

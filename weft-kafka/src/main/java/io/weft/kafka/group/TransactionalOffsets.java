@@ -1,5 +1,8 @@
 package io.weft.kafka.group;
 
+import io.weft.kafka.common.Futures;
+import io.weft.protocol.wire.Failure;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -9,9 +12,14 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts a transaction's offsets in the terms of a plain commit, whose checks they get, and the answer back. */
 final class TransactionalOffsets {
+    private static final Logger LOG = LoggerFactory.getLogger(TransactionalOffsets.class);
+
     private TransactionalOffsets() {}
 
     static OffsetCommitRequestData asCommit(TxnOffsetCommitRequestData request) {
@@ -36,6 +44,15 @@ final class TransactionalOffsets {
                                                 .setErrorCode(partition.errorCode()))
                                         .toList()))
                         .toList());
+    }
+
+    /** Room comes back as transactions end. Java's client would end its producer at the error that a plain commit gets. */
+    static CompletableFuture<Void> refusal(Throwable thrown) {
+        if (!Futures.is(thrown, Failure.Code.FULL)) {
+            return CompletableFuture.failedFuture(thrown);
+        }
+        LOG.warn("A transaction's offsets must wait: {}", Futures.cause(thrown).getMessage());
+        return CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
     }
 
     private static OffsetCommitRequestTopic asCommit(TxnOffsetCommitRequestTopic topic) {

@@ -259,7 +259,7 @@ public final class Producer {
                         caller.principal(), transactionalId, append.batch.producerId(), append.batch.producerEpoch()),
                 append.topic + "/" + append.partition);
         boolean renumbers = caller.quirks().judgesWholeSends(caller.version());
-        return sequence(key, () -> new StagedSequence(context, key.producer, key.partition, renumbers));
+        return sequence(key, () -> new StagedSequence(context, caller, key.producer, key.partition, renumbers));
     }
 
     private AppendQueue sequence(Record key, Supplier<AppendQueue> ifNew) {

@@ -3,6 +3,7 @@ package io.weft.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Gateway;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.time.Times;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class StagedSequence extends AppendQueue {
 
     private static final int SMALL_BATCH_BYTES = 8 << 10;
 
+    private final Caller caller;
     private final Claim producer;
     private final String partition;
 
@@ -60,8 +63,9 @@ final class StagedSequence extends AppendQueue {
     /** If it renumbers: the sequence of the last batch that was staged here, mixed with its records' digest. */
     private long lastStaged;
 
-    StagedSequence(Producer.Context context, Claim producer, String partition, boolean renumbers) {
+    StagedSequence(Producer.Context context, Caller caller, Claim producer, String partition, boolean renumbers) {
         super(context);
+        this.caller = caller;
         this.producer = producer;
         this.partition = partition;
         this.renumbers = renumbers;
@@ -180,7 +184,7 @@ final class StagedSequence extends AppendQueue {
             aborts = stale ? state.aborts() : aborts;
             // Every client retries the first, and takes it to mean that nothing was written.
             failQueue(
-                    stale ? Errors.NOT_ENOUGH_REPLICAS : Verdicts.error(state, Errors.INVALID_PRODUCER_EPOCH),
+                    stale ? Errors.NOT_ENOUGH_REPLICAS : Verdicts.error(state, ApiKeys.PRODUCE, caller),
                     Verdicts.message(state));
             return completedFuture(null);
         }

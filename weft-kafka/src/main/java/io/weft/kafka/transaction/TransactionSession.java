@@ -43,6 +43,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +66,6 @@ public final class TransactionSession {
 
     /** Beyond so many producers on a connection, the one that came first is forgotten. */
     private static final int MAX_PRODUCERS = 16;
-
-    private static final int FIRST_FENCED_VERSION = 2;
-    private static final int FIRST_FENCED_INIT_VERSION = 4;
 
     private final Loop loop;
     private final Weft weft;
@@ -128,7 +126,7 @@ public final class TransactionSession {
         long charged = user.mayAll(Principal.Right.ADMIN) ? 0 : user.id();
         return open(caller, new InitProducer(claim, charged, random(), 0, timeoutMs), answeredNs)
                 .thenApply(state -> {
-                    require(claim, state, fenced(caller, FIRST_FENCED_INIT_VERSION));
+                    require(claim, state, ApiKeys.INIT_PRODUCER_ID, caller);
                     return new InitProducerIdResponseData()
                             .setProducerId(state.producerId())
                             .setProducerEpoch((short) state.epoch());
@@ -226,7 +224,7 @@ public final class TransactionSession {
                 known.begun = !isStale;
             }
             if (isRepeated || !isStale) {
-                require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+                require(claim, state, ApiKeys.ADD_PARTITIONS_TO_TXN, caller);
             }
         });
     }
@@ -249,14 +247,14 @@ public final class TransactionSession {
                         // The only error after which it sends offsets again.
                         throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
                     }
-                    require(claim, offered, Errors.INVALID_PRODUCER_EPOCH);
+                    require(claim, offered, ApiKeys.TXN_OFFSET_COMMIT, caller);
                     TransactionId transaction = current(offered);
                     long ticket = random();
                     return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket))
                             .thenCombineAsync(
                                     holder.hold(caller, request, transaction, ticket),
                                     (enlisted, response) -> {
-                                        require(claim, enlisted, Errors.INVALID_PRODUCER_EPOCH);
+                                        require(claim, enlisted, ApiKeys.TXN_OFFSET_COMMIT, caller);
                                         return response;
                                     },
                                     loop::execute);
@@ -276,7 +274,7 @@ public final class TransactionSession {
                     if (state.verdict() == Verdict.STALE) {
                         known.number = current(state).number();
                     }
-                    require(claim, state, fenced(caller, FIRST_FENCED_VERSION));
+                    require(claim, state, ApiKeys.END_TXN, caller);
                     if (state.current() != null) {
                         known.numberToBegin = current(state).number();
                     }
@@ -313,17 +311,13 @@ public final class TransactionSession {
         return loop.random().nextLong(1, Long.MAX_VALUE);
     }
 
-    private static void require(Claim claim, ProducerState state, Errors ifFenced) {
+    private static void require(Claim claim, ProducerState state, ApiKeys request, Caller caller) {
         if (state.verdict() == Verdict.ABORTED) {
             LOG.info("Refusing the transactional producer {}: {}", claim.name(), Verdicts.message(state));
         }
         if (state.verdict() != Verdict.DONE) {
-            throw Verdicts.error(state, ifFenced).exception(Verdicts.message(state));
+            throw Verdicts.error(state, request, caller).exception(Verdicts.message(state));
         }
-    }
-
-    private static Errors fenced(Caller caller, int firstVersion) {
-        return caller.version() >= firstVersion ? Errors.PRODUCER_FENCED : Errors.INVALID_PRODUCER_EPOCH;
     }
 
     private static TransactionId current(ProducerState state) {

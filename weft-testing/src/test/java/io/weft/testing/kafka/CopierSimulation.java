@@ -171,12 +171,17 @@ public final class CopierSimulation implements SimClients {
                     Throwable cause = thrown == null ? null : Futures.cause(thrown);
                     if (cause != null
                             && !(isFenced(cause)
+                                    || isAbortable(cause)
                                     || cause instanceof RetriableException
                                     || cause instanceof DuplicateSequenceException)) {
                         throw new AssertionError(cause);
                     }
                     CompletableFuture<Void> ended = producer.end(commit && cause == null)
-                            .thenRun(() -> attempt.committed = commit && cause == null);
+                            .thenApply(done -> commit && cause == null)
+                            .exceptionallyCompose(refusal -> isAbortable(refusal) && commit
+                                    ? producer.end(false).thenApply(done -> false)
+                                    : CompletableFuture.failedFuture(refusal))
+                            .thenAccept(committed -> attempt.committed = committed);
                     return cause != null && software == Software.JAVA
                             ? ended.thenCompose(done -> producer.init(ofSeconds(5)))
                             : ended;
@@ -204,6 +209,11 @@ public final class CopierSimulation implements SimClients {
     private static boolean isFenced(Throwable thrown) {
         Errors error = Errors.forException(thrown);
         return error == Errors.PRODUCER_FENCED || error == Errors.INVALID_PRODUCER_EPOCH;
+    }
+
+    private static boolean isAbortable(Throwable thrown) {
+        Errors error = Errors.forException(thrown);
+        return error == Errors.TRANSACTION_ABORTABLE || error == Errors.ILLEGAL_GENERATION;
     }
 
     private void check() {

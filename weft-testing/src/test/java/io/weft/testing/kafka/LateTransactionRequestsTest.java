@@ -11,24 +11,17 @@ import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.transaction.HoldOffsets;
 import io.weft.protocol.transaction.TransactionId;
-import io.weft.testing.kafka.SimTransactions.Answer;
 import io.weft.testing.kafka.SimTransactions.Connection;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
-import org.apache.kafka.common.message.JoinGroupResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No request of one transaction acts on a later one, and no partition changes hands while offsets for it are pending. */
+/** No request of one transaction acts on a later one. */
 class LateTransactionRequestsTest {
     private final ProducerDesk desk = new ProducerDesk().start();
     private final ProducerEpoch producer = desk.open("t");
@@ -209,64 +202,7 @@ class LateTransactionRequestsTest {
         assertThat(desk.committed()).isEqualTo(5L);
     }
 
-    @Test
-    void theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit() {
-        JoinGroupResponseData frozen = join();
-        desk.await(sync(frozen));
-        desk.make(left, producer.add(OUT), send(producer, 0, "count 11"));
-        desk.make(desk.toGroup(), offsetOf(frozen, 11));
-
-        JoinGroupResponseData successor = join();
-        assertThat(successor.members()).hasSize(1);
-        assertThat(desk.await(sync(successor)).error()).isEqualTo(Errors.NONE);
-
-        assertThat(desk.errorOf(left, producer.end(true))).isEqualTo(Errors.PRODUCER_FENCED);
-        assertThat(desk.committed()).isEqualTo(-1L);
-        assertThat(desk.texts()).isEmpty();
-    }
-
-    @Test
-    void aCommitThatComesInTimeIsSeenByTheSuccessor() {
-        JoinGroupResponseData slow = join();
-        desk.await(sync(slow));
-        desk.make(left, producer.add(OUT), send(producer, 0, "count 11"));
-        desk.make(desk.toGroup(), offsetOf(slow, 11));
-
-        CompletableFuture<Answer> assigned = sync(join());
-        desk.run(500);
-        assertThat(assigned).isNotDone();
-        desk.make(left, producer.end(true));
-
-        assertThat(desk.await(assigned).error()).isEqualTo(Errors.NONE);
-        assertThat(desk.committed()).isEqualTo(11L);
-        assertThat(desk.repeat(desk.toGroup(), offsetOf(slow, 12))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-    }
-
     private Connection connect(int node, Software software) {
         return desk.listener(node).new Connection(software, Principal.TRUSTED);
-    }
-
-    private TxnOffsetCommitRequestData offsetOf(JoinGroupResponseData member, long offset) {
-        return producer.offset(GROUP, IN, offset)
-                .setMemberId(member.memberId())
-                .setGenerationIdOrMemberEpoch(member.generationId());
-    }
-
-    /** It returns once the earlier member's session has ended. */
-    private JoinGroupResponseData join() {
-        JoinGroupRequestData request = new JoinGroupRequestData()
-                .setGroupId(GROUP)
-                .setSessionTimeoutMs(6_000)
-                .setProtocolType("test");
-        request.protocols().add(new JoinGroupRequestProtocol().setName("only"));
-        return (JoinGroupResponseData) desk.call(desk.toGroup(), request).response();
-    }
-
-    private CompletableFuture<Answer> sync(JoinGroupResponseData member) {
-        return desk.toGroup()
-                .call(new SyncGroupRequestData()
-                        .setGroupId(GROUP)
-                        .setMemberId(member.memberId())
-                        .setGenerationId(member.generationId()));
     }
 }

@@ -77,11 +77,14 @@ final class ProducerDesk {
     }
 
     Connection toGroup() {
+        return coordinator().connect();
+    }
+
+    SimTransactions coordinator() {
         return listeners.stream()
                 .filter(listener -> listener.coordinates(GROUP))
                 .findFirst()
-                .orElseThrow()
-                .connect();
+                .orElseThrow();
     }
 
     <T> T await(CompletableFuture<T> future) {

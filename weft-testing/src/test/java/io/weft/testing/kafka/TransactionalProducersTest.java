@@ -148,17 +148,6 @@ class TransactionalProducersTest {
     }
 
     @Test
-    void deletingAGroupAbortsATransactionThatHasOffsetsThere() {
-        ProducerEpoch producer = desk.start().open("t");
-        desk.make(desk.toGroup(), send(producer, 0, "one"), producer.offset(GROUP, IN, 1));
-
-        desk.await(desk.weft.groups().deleteAsync(GROUP));
-
-        assertThat(desk.errorOf(desk.connect(1), producer.end(true))).isEqualTo(Errors.PRODUCER_FENCED);
-        assertThat(desk.texts()).isEmpty();
-    }
-
-    @Test
     void aForgottenIdsCommitIsGrantedOnlyIfItWasIssuedAndNothingOfItWasAborted() {
         desk.cluster.set("name.expiry", "20m").set("shard.checkpoint.time", "30s");
         ProducerEpoch clean = desk.start().open("clean");

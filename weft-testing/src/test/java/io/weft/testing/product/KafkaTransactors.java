@@ -107,7 +107,7 @@ final class KafkaTransactors {
                 .exceptionallyCompose(thrown -> lastCommit());
     }
 
-    /** A topic's deletion may abort a transaction, and its producer then raises its epoch. */
+    /** A producer that is fenced raises its epoch. */
     private <T> void when(CompletableFuture<T> answer, SimProducer producer, Consumer<T> then) {
         answer.whenComplete((value, thrown) -> stage.world.after(Duration.ZERO, () -> {
             if (thrown == null) {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an open transaction's segments and topics amid trims, repairs, deletions, restores and full disks. */
 class PinnedSegmentsTest {
@@ -221,6 +222,25 @@ class PinnedSegmentsTest {
         desk.assertAborted(doomed.commitAsync(), "was being deleted");
         desk.await(other.commitAsync());
         assertThat(desk.await(desk.weft.topicsAsync())).containsExactly("elsewhere");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionThatGoesOnPublishingToADeletedTopicIsNotHeldUp(boolean batchesAreMixed) {
+        Transaction open = desk.await(desk.start().transactor("t").beginAsync());
+        open.publish("out", bytes("one"));
+        open.publish(batchesAreMixed ? "elsewhere" : "out", bytes("two"));
+        desk.run(1_000);
+        desk.await(desk.weft.admin().topics().delete("out"));
+        desk.run(300);
+
+        open.publish("out", bytes("three"));
+        desk.run(7_000);
+
+        desk.await(open.commitAsync());
+        assertThat(desk.poll(desk.await(desk.weft.reader().topics("out").openAsync())))
+                .startsWith("one")
+                .endsWith("three");
     }
 
     @Test
