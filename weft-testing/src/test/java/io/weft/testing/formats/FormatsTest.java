@@ -45,6 +45,7 @@ class FormatsTest {
                 ArchivePinner.write(release, kind);
             }
             StoredCluster.write(disks);
+            StoredPair.write(release);
         }
     }
 

@@ -39,8 +39,8 @@ import java.util.zip.ZipOutputStream;
 public final class StoredCluster {
     public static final Path FOLDER = Path.of("src/test/resources/formats");
 
-    private static final int MESSAGES = 600;
-    private static final int TRIMMED = 10;
+    static final int MESSAGES = 600;
+    static final int TRIMMED = 10;
     private static final List<Compression> COMPRESSIONS = List.of(Compression.NONE, Compression.LZ4, Compression.ZSTD);
     private static final Map<String, GroupInfo.Offset> OFFSETS = Map.of("part-0", new GroupInfo.Offset(42, "note"));
     private static final AccessMessages.User USER = new AccessMessages.User(
