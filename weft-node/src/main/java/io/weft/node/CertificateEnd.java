@@ -1,5 +1,6 @@
 package io.weft.node;
 
+import io.weft.protocol.net.netty.Pem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,9 +17,9 @@ final class CertificateEnd {
 
     /** The first end in its chain. Of the CA's certificates that could have issued it, as after a renewal, the last to end counts. */
     static long ms(Path chainFile, Path caFile) throws IOException {
-        List<X509Certificate> chain = read(chainFile);
+        List<X509Certificate> chain = Pem.certificates(chainFile);
         X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
-        long caEndMs = read(caFile).stream()
+        long caEndMs = Pem.certificates(caFile).stream()
                 .filter(ca -> ca.getSubjectX500Principal().equals(issuer))
                 .mapToLong(CertificateEnd::endMs)
                 .max()
@@ -28,19 +29,5 @@ final class CertificateEnd {
 
     private static long endMs(X509Certificate certificate) {
         return certificate.getNotAfter().getTime();
-    }
-
-    private static List<X509Certificate> read(Path file) throws IOException {
-        try (InputStream pem = Files.newInputStream(file)) {
-            List<X509Certificate> all = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
-            if (all.isEmpty()) {
-                throw new CertificateException();
-            }
-            return all;
-        } catch (CertificateException e) {
-            throw new IOException(file + " is not a certificate in PEM format", e);
-        }
     }
 }

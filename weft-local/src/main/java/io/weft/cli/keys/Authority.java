@@ -1,6 +1,7 @@
 package io.weft.cli.keys;
 
 import io.weft.node.SecureGate;
+import io.weft.protocol.net.netty.Pem;
 import java.io.IOException;
 import java.io.Reader;
 import java.math.BigInteger;
@@ -81,12 +82,12 @@ public final class Authority {
             throw new IOException("there is no " + keyFile + ". Give --dir the folder that `weft init` wrote");
         }
         try {
-            X509CertificateHolder own = new X509CertificateHolder(readPem(folder.resolve(CERTIFICATE_FILE)));
+            X509CertificateHolder own = new X509CertificateHolder(Pem.certificates(folder.resolve(CERTIFICATE_FILE)).get(0).getEncoded());
             return new Authority(
                     folder,
                     own.getSubject(),
                     identifierOf(own),
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readPem(keyFile))));
+                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(Pem.key(keyFile).getEncoded())));
         } catch (GeneralSecurityException e) {
             throw new IOException(keyFile + " is not an elliptic curve key in PKCS #8", e);
         }
@@ -188,16 +189,5 @@ public final class Authority {
     private static String pem(String label, byte[] bytes) {
         String text = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
         return "-----BEGIN " + label + "-----\n" + text + "\n-----END " + label + "-----\n";
-    }
-
-    private static byte[] readPem(Path file) throws IOException {
-        try (Reader text = Files.newBufferedReader(file);
-                PemReader reader = new PemReader(text)) {
-            PemObject object = reader.readPemObject();
-            if (object == null) {
-                throw new IOException(file + " is not in PEM format");
-            }
-            return object.getContent();
-        }
     }
 }

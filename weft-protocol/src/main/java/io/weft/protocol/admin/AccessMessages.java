@@ -2,6 +2,7 @@ package io.weft.protocol.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weft.protocol.net.netty.Pem;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -101,11 +102,7 @@ public final class AccessMessages {
 
         /** The first certificate in a PEM file. */
         public static X509Certificate read(Path file) throws IOException {
-            try (InputStream pem = Files.newInputStream(file)) {
-                return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-            } catch (CertificateException e) {
-                throw new IOException(file + " is not a certificate in PEM format", e);
-            }
+            return Pem.certificates(file).get(0);
         }
 
         public static KeyId parse(String hex) {

@@ -48,12 +48,18 @@ public final class Tls {
         return new TlsHandler(context.newHandler(Transport.ALLOCATOR, peer.getHostString(), peer.getPort()));
     }
 
+    static void requireReadable(Path file) throws IOException {
+        if (!Files.isReadable(file)) {
+            throw new IOException("cannot read " + file + ". Check the path, and the file's permissions");
+        }
+    }
+
     private static SslContext build(
             Supplier<SslContextBuilder> builder, Path ca, @Nullable Path certificate, @Nullable Path key)
             throws IOException {
         for (Path file : new Path[] {ca, certificate, key}) {
-            if (file != null && !Files.isReadable(file)) {
-                throw new IOException("cannot read " + file + ". Check the path, and the file's permissions");
+            if (file != null) {
+                requireReadable(file);
             }
         }
         try {
