@@ -335,9 +335,12 @@ final class FeedLane {
                 } else if (answer.end() != position && !hasTurn) {
                     missedBytes = select(answer).items().readableBytes();
                 }
-                boolean hasRoom = true;
-                while (hasRoom && position < answer.end() && creditBytes > 0 && turnBytes > 0 && maySend()) {
-                    hasRoom = send(select(answer));
+                boolean goesOn = true;
+                long expandedBytes = 0;
+                while (goesOn && position < answer.end() && creditBytes > 0 && turnBytes > 0 && maySend()) {
+                    Piece piece = select(answer);
+                    expandedBytes += piece.expandedBytes();
+                    goesOn = send(piece) && expandedBytes < Selector.ENOUGH_EXPANDED_BYTES;
                 }
             } catch (IOException e) {
                 fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));

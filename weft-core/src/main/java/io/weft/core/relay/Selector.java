@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.core.replica.MessageSelector;
+import io.weft.protocol.batch.Compression;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
@@ -16,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks the wanted messages out of blocks, for one loop. Items that lie together and are wanted whole are not copied. */
 final class Selector {
-    /** Compressed batches are expanded to be filtered, so one call may cover only some of its blocks. */
+    /**
+     * Compressed batches are expanded to be filtered, which is work that no frame's size shows. One call ends once it has expanded so
+     * much, and so does a pull's turn on its loop.
+     */
+    static final int ENOUGH_EXPANDED_BYTES = 8 << 20;
+
+    /** One call ends once it has selected so much, counted as if that were not compressed. */
     private static final int ENOUGH_BYTES = 1 << 20;
 
     /** A pull may overdraw its credit by this much, since waiting for more would cost it a round trip. */
@@ -37,6 +44,7 @@ final class Selector {
     private int lentEnd;
     private @Nullable ByteBuf out;
     private int expectedBytes;
+    private long expandedBytes;
 
     Selector(ByteBufAllocator allocator) {
         this.allocator = allocator;
@@ -64,7 +72,7 @@ final class Selector {
             block.find(filter, from, to, found);
             expectedBytes = Math.min(enoughBytes, expectedBytes(block, filter));
             for (int item = found.nextSetBit(0); item >= 0; item = found.nextSetBit(item + 1)) {
-                if (plainBytes >= enoughBytes) {
+                if (plainBytes >= enoughBytes || expandedBytes >= ENOUGH_EXPANDED_BYTES) {
                     return finish(from, Math.max(end, block.position(item)), count);
                 } else if (block.position(item) > lastPosition) {
                     lastPosition = block.position(item);
@@ -97,6 +105,9 @@ final class Selector {
             return 0;
         } else if (matches == messages.batch().messages()) {
             return addWhole(block, item);
+        }
+        if (messages.batch().compression() != Compression.NONE) {
+            expandedBytes += messages.batch().bodyBytes();
         }
         ByteBuf own = ownBuffer();
         int header = own.writerIndex();
@@ -140,7 +151,9 @@ final class Selector {
 
     private Piece finish(long from, long end, int count) {
         ByteBuf items = out != null ? out : lent.retainedSlice(lentStart, lentEnd - lentStart);
-        Piece piece = new Piece(from, end, count, items, checksums.crc(Records.view(items), 0, items.writerIndex()));
+        int crc = checksums.crc(Records.view(items), 0, items.writerIndex());
+        Piece piece = new Piece(from, end, count, items, crc, expandedBytes);
+        expandedBytes = 0;
         out = null;
         lent = Unpooled.EMPTY_BUFFER;
         lentStart = 0;

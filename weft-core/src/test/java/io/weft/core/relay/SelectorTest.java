@@ -19,6 +19,8 @@ import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SelectorTest {
     private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
@@ -57,11 +59,35 @@ class SelectorTest {
         assertThat(selected.end()).isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"LZ4", "ZSTD"})
+    void aPieceHoldsLittleMoreThanItIsChargedFor(Compression compression) throws IOException {
+        ByteBuf items = select(block(batch(5 << 20, compression))).items();
+
+        BatchReader selection = new BatchReader().wrap(items, Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, 0));
+        assertThat(selection.body(0).value()).hasSize(5 << 20);
+        assertThat(items.capacity()).isLessThan(4 * items.readableBytes());
+    }
+
+    @Test
+    void smallSelectionsOfLargeBatchesAreCoveredAFewAtATime() throws IOException {
+        ByteBuf large = batch(10, 5 << 20, Compression.ZSTD);
+
+        Piece selected = select(block(large, large, large, large));
+
+        assertThat(selected.count()).isEqualTo(2);
+        assertThat(selected.end()).isEqualTo(4);
+        assertThat(selected.expandedBytes()).isGreaterThan(10 << 20);
+    }
+
     private static ByteBuf batch(int valueBytes, Compression compression) {
+        return batch(valueBytes, valueBytes, compression);
+    }
+
+    private static ByteBuf batch(int wantedBytes, int otherBytes, Compression compression) {
         BatchBuilder builder = new BatchBuilder(HEAP, 0);
-        for (String topic : List.of("wanted", "other")) {
-            builder.add(topic, 0, 0, null, List.of(), new byte[valueBytes], 0, valueBytes);
-        }
+        builder.add("wanted", 0, 0, null, List.of(), new byte[wantedBytes], 0, wantedBytes);
+        builder.add("other", 0, 0, null, List.of(), new byte[otherBytes], 0, otherBytes);
         return builder.finish(compression);
     }
 

@@ -2,6 +2,7 @@ package io.weft.protocol.batch;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.protocol.record.Records;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -61,7 +62,16 @@ public final class BatchSplitter {
     /** The most that {@link #write} appends for these messages. It expands nothing. */
     public int mostBytes(int[] chosen, int count) {
         load();
-        int total = Batches.HEADER_BYTES + count * ROW_BYTES + batch.topicBytes();
+        return bytesBeside(count) + plainBytes(chosen, count);
+    }
+
+    /** The most that a selection takes beside its bodies. */
+    private int bytesBeside(int count) {
+        return Batches.HEADER_BYTES + count * ROW_BYTES + batch.topicBytes();
+    }
+
+    private int plainBytes(int[] chosen, int count) {
+        int total = 0;
         for (int i = 0; i < count; i++) {
             total += starts[chosen[i] + 1] - starts[chosen[i]];
         }
@@ -71,16 +81,27 @@ public final class BatchSplitter {
     /**
      * Appends a selection of one or more messages, given by rising number, that names only their topics. It is compressed if the batch
      * is, unless it is small. Returns whether any message did not have its own checksum, which it has in the selection.
+     *
+     * <p>The buffer grows only by what is stored, since its holders are charged for that.
      */
     public boolean write(int[] chosen, int count, ByteBuf out) {
-        int start = out.ensureWritable(mostBytes(chosen, count)).writerIndex();
+        load();
+        int start = out.writerIndex();
         int bodiesAt = start + Batches.HEADER_BYTES;
         boolean corrected = false;
         for (int i = 0; i < count; i++) {
             corrected |= check(chosen[i]) == CORRECTED;
         }
-        copyBodies(chosen, count, out.writerIndex(bodiesAt));
-        Compression stored = compress(chosen, count, out, bodiesAt);
+        int plainBytes = plainBytes(chosen, count);
+        Compression stored = Compression.NONE;
+        if (batch.compression() == Compression.NONE || plainBytes < LEAST_COMPRESSED_BYTES) {
+            copyBodies(chosen, count, makeRoom(out, plainBytes, count));
+        } else {
+            ByteBuf apart = Unpooled.wrappedBuffer(new byte[plainBytes]).clear();
+            copyBodies(chosen, count, apart);
+            stored = compress(chosen, count, apart);
+            makeRoom(out, apart.readableBytes(), count).writeBytes(apart);
+        }
         int storedBytes = out.writerIndex() - bodiesAt;
         int topicCount = writeRows(chosen, count, out);
         for (int i = 0; i < topicCount; i++) {
@@ -91,6 +112,11 @@ public final class BatchSplitter {
         Batches.setHeader(out, start, Batches.SELECTION | stored.ordinal(), topicCount, count, storedBytes);
         Batches.stamp(out, start, batch.publisher(), batch.firstSequence());
         return corrected;
+    }
+
+    /** Leaves the buffer where the bodies go. */
+    private ByteBuf makeRoom(ByteBuf out, int storedBytes, int count) {
+        return out.ensureWritable(bytesBeside(count) + storedBytes).writerIndex(out.writerIndex() + Batches.HEADER_BYTES);
     }
 
     private void load() {
@@ -156,15 +182,12 @@ public final class BatchSplitter {
         out.writerIndex(out.writerIndex() + written);
     }
 
-    private Compression compress(int[] chosen, int count, ByteBuf out, int bodiesAt) {
-        if (batch.compression() == Compression.NONE || out.writerIndex() - bodiesAt < LEAST_COMPRESSED_BYTES) {
-            return Compression.NONE;
-        }
+    private Compression compress(int[] chosen, int count, ByteBuf plain) {
         BitSet pins = new BitSet();
         for (int i = 0; i < count; i++) {
             pins.set(i, batch.isPinned(chosen[i]));
         }
-        return batch.compression().pack(out, bodiesAt, pins.isEmpty() ? null : new Preamble(0, pins, count));
+        return batch.compression().pack(plain, 0, pins.isEmpty() ? null : new Preamble(0, pins, count));
     }
 
     /** Returns how many topics they have. */

@@ -53,7 +53,7 @@ public enum Compression {
         int length;
         try {
             packed = new byte[Math.max(0, plainBytes - (preamble == null ? 0 : preamble.bytes()))];
-            length = used.compress(ByteBufUtil.getBytes(out, index, plainBytes), packed);
+            length = used.compress(ByteBufUtil.getBytes(out, index, plainBytes, false), packed);
         } catch (OutOfMemoryError | LinkageError e) {
             return NONE; // The messages have been accepted, and are as good uncompressed.
         }
