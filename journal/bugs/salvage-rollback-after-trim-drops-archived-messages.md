@@ -10,4 +10,4 @@ Found by a seeded test of repeated recoveries, and by an independent test of the
 
 **Test.** `RepeatedLossTest`.
 
-**Cost and limits.** Other topics lose what single segments still had of the range, which had been trimmed, and the plan names it. If a broker is down, only the first lost range is treated so.
+**Cost and limits.** Only the first lost range is treated so. Until 0.7 later ones were too, which [deleted what disks had](ops-recovery-drops-log-that-disks-have.md).

@@ -2,6 +2,7 @@ package io.weft.cli;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
+import io.weft.protocol.admin.RecoveryMessages.Fate;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
@@ -42,7 +43,7 @@ final class PlanText {
         lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " " + units + " have no whole copy"
                 + (plan.downNodes().isEmpty() ? "." : ", unless brokers " + plan.downNodes() + " come back."));
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
-                + " messages from position " + plan.start() + " to " + plan.end()
+                + " messages from position " + plan.start() + " to " + plan.end() + lostFromFiles(archive)
                 + (archive != null && archive.localStart() > 0 ? "." : ". Readers will pass over them."));
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
         if (archive != null) {
@@ -96,6 +97,16 @@ final class PlanText {
         }
         list(lines, transactors, name -> "transactor " + quote(name));
         return lines;
+    }
+
+    /** The log's count leaves out what only files had, and their messages cannot be counted once they are lost. */
+    private static String lostFromFiles(@Nullable ArchivePlan archive) {
+        long ranges = archive == null
+                ? 0
+                : archive.ranges().stream()
+                        .filter(range -> range.fate() != Fate.KEPT)
+                        .count();
+        return ranges == 0 ? "" : ", and messages of the archive in " + ranges + " ranges of positions";
     }
 
     private static String fate(TopicRange range) {

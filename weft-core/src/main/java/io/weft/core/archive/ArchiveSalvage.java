@@ -266,15 +266,14 @@ public final class ArchiveSalvage {
     }
 
     /**
-     * The lost positions with which the brokers' disks begin, if topics' files have messages there. What an old root misses while all brokers are up has
-     * been trimmed since, and so has all between those segments.
+     * The lost positions with which the brokers' disks begin, if topics' files have messages there. It ends at the first that a disk has,
+     * also under an old root: nothing tells a segment that was trimmed since from one that is lost.
      */
     private Optional<PositionRange> firstLoss() {
-        boolean wasTrimmed = UncheckedArchive.isIn(root.view) && !root.view.hasBrokerDown();
         return lostInLog.stream()
-                .filter(range -> range.end() > localStart && (wasTrimmed || range.first() <= localStart))
-                .reduce((earlier, later) -> later)
-                .map(last -> new PositionRange(localStart, last.end()))
+                .filter(range -> range.first() <= localStart && range.end() > localStart)
+                .findAny()
+                .map(range -> new PositionRange(localStart, range.end()))
                 .filter(first -> blocks.stream().anyMatch(first::overlaps));
     }
 

@@ -3,16 +3,20 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.PlannedRecovery;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters of a cluster with kept topics are put back to old disks, while the brokers keep theirs. */
 class ArchiveRollbackTest {
@@ -103,6 +107,40 @@ class ArchiveRollbackTest {
         KeptLog log = acceptRollbackOfACompaction();
 
         assertThat(new DamagedArchive(log).files()).hasSize(1);
+    }
+
+    /** A broker with an empty disk is up like any other, so what it has lost must not pass for a trim that the root has forgotten. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void segmentsThatAreLostBesideARollbackTakeNoOthersWithThem(int lostCount) throws IOException {
+        KeptLog log = new KeptLog(cluster.set("accept.root.loss", "true"));
+        DamagedArchive damaged = new DamagedArchive(log);
+        log.create("table", Map.of("compact", "true"));
+        log.publish("table", 10);
+        List<KeptLog.Sent> lost = new ArrayList<>();
+        List<Long> segments = new ArrayList<>();
+        for (int i = 0; i < lostCount; i++) {
+            log.publish("plain", 100);
+            log.world.run(ofSeconds(40));
+            log.send("plain", "lost-" + i, 100);
+            log.world.run(ofSeconds(20));
+            lost.add(log.sent().get(log.sent().size() - 1));
+            segments.addAll(damaged.batchesOf(lost.get(i)));
+        }
+        List<KeptLog.Sent> kept = new ArrayList<>(log.sent("plain"));
+        kept.removeAll(lost);
+        List<SimDisk.Backup> old = copyVoters();
+        log.publish("forgotten", 10);
+        log.world.run(ofSeconds(3));
+        site.killAll();
+        VOTERS.forEach(node -> site.disk(node).restore(old.get(node - 1)));
+        damaged.lose(segments);
+
+        PlannedRecovery recovery = damaged.recover();
+
+        assertThat(recovery.plan().lostMessages()).isEqualTo(lostCount);
+        assertThat(cluster.status().start()).isZero();
+        assertThat(log.read("plain")).isEqualTo(kept);
     }
 
     private KeptLog acceptRollbackOfACompaction() {
