@@ -9,3 +9,13 @@ These asserted [the aborts that lost data](bugs/report-spring-skips-input-at-reb
 | `LateTransactionRequestsTest.theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit` and `aCommitThatComesInTimeIsSeenByTheSuccessor` | `TransactionsInRebalanceTest`. The successor waits for the commit or the timeout, at its assignment or at its offsets |
 | `TransactionalProducersTest.deletingAGroupAbortsATransactionThatHasOffsetsThere` | `AbortedProducersTest.aGroupsDeletionWaitsForATransactionThatHasOffsetsThere` |
 | `CopierSimulation` | Its copiers abort and go on after an admin's abort, where they were fenced. Its checks, seeds and faults are the same |
+# Tests that release 0.7 replaced
+
+A fault test that fails is replaced only if the test itself is wrong, or a design decision has changed its promise. Someone who did not write the change checks that the new one is as strict.
+These are all such changes since 0beb6ea7, apart from new arguments, new format numbers, added checks, and expected failures that now pass unchanged.
+
+| Test | What was wrong, and what it asks now | Verdict |
+| --- | --- | --- |
+| `ChangingFaultsTest.loweringDropsTheVotersThatAreDown` | It destroyed f voters 280 ms after the first start, while status still listed a third as absent, which is f+1. It now waits until the cluster is whole | Not checked yet |
+| `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts, and passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | Not checked yet |
+| `ChangingFaultsTest` and `LateCopiesTest`, where they raise f beyond [the new limit](bugs/record-old-voter-after-raise-reuses-positions.md) | Their steps are the same, on a cluster that is let off the limit as 0.6's were | Not checked yet |

@@ -67,6 +67,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-spring-skips-input-at-rebalance](report-spring-skips-input-at-rebalance.md) | Spring's transactional listener skipped input when a member joined |
 | [report-topic-deletion-loses-flinks-other-records](report-topic-deletion-loses-flinks-other-records.md) | Deleting one topic made Flink lose checkpointed records of another |
 | [txn-deletion-blocks-the-commit-it-waits-for](txn-deletion-blocks-the-commit-it-waits-for.md) | A topic's deletion blocked the commit that it waited for |
+| [ops-recovery-drops-log-that-disks-have](ops-recovery-drops-log-that-disks-have.md) | After a recovery of voters, that of a lost segment deleted all the log before it |
+| [record-old-voter-after-raise-reuses-positions](record-old-voter-after-raise-reuses-positions.md) | After a raise of f from 0, one old disk acknowledged positions a second time |
+| [stress-one-reader-of-compressed-batches-stops-every-node](stress-one-reader-of-compressed-batches-stops-every-node.md) | A filtered reader of well-compressed batches ran every small node out of memory |
+| [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
 
 ## Fixed in 0.6
 

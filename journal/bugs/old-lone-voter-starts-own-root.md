@@ -1,6 +1,6 @@
 # After f was raised from 0, the old voter on a disk image from before started a root of its own
 
-**Fixed if a call reaches it. Otherwise no fix is possible.** It was found by reading [the design of the raise](../changing-f.md#seats), and the manual warned of it. It takes one failure, where the cluster promises to survive one.
+**Such a raise is [refused](record-old-voter-after-raise-reuses-positions.md) from 0.7 on. In a cluster that 0.6 has raised, it is fixed if a call reaches the voter.** It was found by reading [the design of the raise](../changing-f.md#seats), and the manual warned of it. It takes one failure, where the cluster promises to survive one.
 
 **How it showed.** In the simulator a node ran alone, had its disk copied, got two more nodes and f = 1, and came back on that copy with its old `seeds`. In four of five timings it led a second root within milliseconds,
 with every link intact. Such a root acknowledges messages at positions that the cluster has given to others. Once the two met, nodes stopped as they do after a rollback.
@@ -15,7 +15,7 @@ with every link intact. Such a root acknowledges messages at positions that the 
 
 **What remains.** If no call reaches the node in that time, its root serves the clients that reach it until it meets one of the others. It then stops for good, the others stop once, and what it has acknowledged is not in their log.
 
-**Why no fix is possible.** Take a node that runs alone, and loses power. Its disk is copied while it is off.
+**Why no fix is possible once the raise is made.** Take a node that runs alone, and loses power. Its disk is copied while it is off.
 
 | Run | Meanwhile | It starts on that disk, and a new client publishes | It must |
 | --- | --- | --- | --- |

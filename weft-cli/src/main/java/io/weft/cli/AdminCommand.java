@@ -201,7 +201,8 @@ final class AdminCommand {
             @Mixin ServerOptions server,
             @Parameters(
                             paramLabel = "F",
-                            description = "From 0 to 4. It takes 2F+1 brokers and as many nodes with the role root.")
+                            description =
+                                    "From 0 to 4, and at most twice the lowest f that the cluster has had. It takes 2F+1 brokers and as many nodes with the role root.")
                     int faults,
             @Option(names = "--no-wait", description = NO_WAIT) boolean noWait)
             throws InterruptedException {

@@ -208,7 +208,7 @@ public final class Admin {
 
     /**
      * Starts changing f, the number of nodes that may fail at once. It is refused if the nodes are too few, or lack room for the
-     * copies. The new f holds once the status has no {@code faultsChange}.
+     * copies, or if it is above twice the lowest f that the cluster has had. The new f holds once the status has no {@code faultsChange}.
      */
     public CompletableFuture<Done> changeFaults(int faults) {
         return change(new ChangeFaults(faults));

@@ -5,7 +5,7 @@ import io.weft.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log with one seat has no witness. If it is from before f was raised, only the later voters know better, and the disk does not know of them. So they
+ * A log with one seat has no witness. If it is from before release 0.6 raised f from 0, only the later voters know better, and the disk does not know of them. So they
  * call, and such a voter listens before it starts. One that no call reaches cannot tell its log from a current one.
  */
 final class LoneVoter {

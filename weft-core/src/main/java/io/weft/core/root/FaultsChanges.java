@@ -6,6 +6,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Faults;
+import io.weft.core.view.LowestFaults;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -50,6 +51,11 @@ final class FaultsChanges {
         if (wanted > before.promised()) {
             requireNodes(wanted);
         }
+        if (machine.view().hasFormat(7)) {
+            LowestFaults lowest = LowestFaults.in(machine.view(), before.promised());
+            requireNoRootOfOldDisks(lowest, wanted);
+            machine.change(ViewChange.FactSet.of(new LowestFaults(Math.min(lowest.faults(), wanted))));
+        }
         machine.setFaults(wanted);
         long change = machine.view().version() + 1;
         machine.change(ViewChange.FactSet.of(new Faults(Math.min(before.promised(), wanted), wanted, change)));
@@ -73,6 +79,16 @@ final class FaultsChanges {
         }
         if (wanted == 0 && insistsOnRacks()) {
             throw new Refusal(Failure.Code.INVALID, "with f = 0 no message is in two racks: set racks.min=1 first");
+        }
+    }
+
+    private static void requireNoRootOfOldDisks(LowestFaults lowest, int wanted) {
+        if (wanted > lowest.highestAllowed()) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    ("a cluster that has had f = %d cannot have more than f = %d, since old disks of its voters of that time would"
+                                    + " give positions out again. Create a standby with f = %d, and switch to it: see docs/operations.md")
+                            .formatted(lowest.faults(), lowest.highestAllowed(), wanted));
         }
     }
 

@@ -3,7 +3,6 @@ package io.weft.cli.keys;
 import io.weft.node.SecureGate;
 import io.weft.protocol.net.netty.Pem;
 import java.io.IOException;
-import java.io.Reader;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,8 +39,6 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 
 /** A cluster's certificate authority, kept as {@code ca.pem} and {@code ca.key}. It writes {@code NAME.pem} and {@code NAME.key}. */
 public final class Authority {
@@ -82,12 +79,15 @@ public final class Authority {
             throw new IOException("there is no " + keyFile + ". Give --dir the folder that `weft init` wrote");
         }
         try {
-            X509CertificateHolder own = new X509CertificateHolder(Pem.certificates(folder.resolve(CERTIFICATE_FILE)).get(0).getEncoded());
+            X509CertificateHolder own = new X509CertificateHolder(
+                    Pem.certificates(folder.resolve(CERTIFICATE_FILE)).get(0).getEncoded());
             return new Authority(
                     folder,
                     own.getSubject(),
                     identifierOf(own),
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(Pem.key(keyFile).getEncoded())));
+                    KeyFactory.getInstance("EC")
+                            .generatePrivate(
+                                    new PKCS8EncodedKeySpec(Pem.key(keyFile).getEncoded())));
         } catch (GeneralSecurityException e) {
             throw new IOException(keyFile + " is not an elliptic curve key in PKCS #8", e);
         }

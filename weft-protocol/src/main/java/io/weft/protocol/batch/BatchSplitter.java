@@ -116,7 +116,8 @@ public final class BatchSplitter {
 
     /** Leaves the buffer where the bodies go. */
     private ByteBuf makeRoom(ByteBuf out, int storedBytes, int count) {
-        return out.ensureWritable(bytesBeside(count) + storedBytes).writerIndex(out.writerIndex() + Batches.HEADER_BYTES);
+        return out.ensureWritable(bytesBeside(count) + storedBytes)
+                .writerIndex(out.writerIndex() + Batches.HEADER_BYTES);
     }
 
     private void load() {

@@ -26,7 +26,8 @@ public record StoredPair(SimCluster primary, SimCluster standby) {
 
     /** The release's {@link StoredCluster} must be pinned already. */
     static void write(String release) throws IOException {
-        StoredPair pair = of(StoredCluster.restore(StoredCluster.files(StoredCluster.FOLDER.resolve(release + ".zip"))));
+        StoredPair pair =
+                of(StoredCluster.restore(StoredCluster.files(StoredCluster.FOLDER.resolve(release + ".zip"))));
         pair.primary.awaitHealthy();
         pair.standby.start().awaitHealthy();
         pair.primary

@@ -38,8 +38,11 @@ class StoredPairTest {
         pair.sites().forEach(site -> site.ids().forEach(site::start));
         pair.sites().forEach(SimCluster::awaitHealthy);
         SimCluster standby = pair.standby();
-        standby.world().runUntil("both are upgraded", ofSeconds(30), () -> pair.sites()
-                .allMatch(site -> site.node(1).format() == Upgrade.NEWEST_FORMAT));
+        standby.world()
+                .runUntil(
+                        "both are upgraded",
+                        ofSeconds(30),
+                        () -> pair.sites().allMatch(site -> site.node(1).format() == Upgrade.NEWEST_FORMAT));
 
         standby.await(standby.client("operator").admin().standby().switchOver(ofSeconds(30), waiting -> {}));
         pair.primary().machines().forEach(SimMachine::cutPower);
@@ -69,6 +72,7 @@ class StoredPairTest {
 
         LongStream stored = LongStream.range(StoredCluster.TRIMMED, StoredCluster.MESSAGES);
         assertThat(read)
-                .isEqualTo(LongStream.concat(stored, LongStream.of(last)).boxed().toList());
+                .isEqualTo(
+                        LongStream.concat(stored, LongStream.of(last)).boxed().toList());
     }
 }

@@ -12,7 +12,6 @@ import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -81,6 +80,7 @@ class CertificateFilesTest {
 
     private static void save(Path folder, String name, String form) throws IOException {
         Path file = folder.resolve(name + ".pem");
-        Files.writeString(file, form.formatted(Files.readString(file), Files.readString(folder.resolve(name + ".key"))));
+        Files.writeString(
+                file, form.formatted(Files.readString(file), Files.readString(folder.resolve(name + ".key"))));
     }
 }

@@ -14,6 +14,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.store.AnyRaise;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -32,7 +33,7 @@ final class Operator {
     Operator() {
         cluster.addNode("broker,sequencer");
         cluster.addNode("sequencer");
-        cluster.set("shards", "4").start();
+        AnyRaise.allowedIn(cluster).set("shards", "4").start();
         machine = cluster.clientMachine("operator");
         weft = cluster.client("operator");
         admin = weft.admin();

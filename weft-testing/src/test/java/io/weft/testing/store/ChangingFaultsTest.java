@@ -5,17 +5,24 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Message;
+import io.weft.client.Reader;
+import io.weft.client.StandbyAdmin;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.recovery.Site;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,9 +32,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What a cluster has, promises and survives while and after its f changes. */
 class ChangingFaultsTest {
     @ParameterizedTest
-    @CsvSource({"1,2", "2,1", "0,1", "1,3", "3,1", "3,4"})
+    @CsvSource({"1,2", "2,1", "0,1", "1,3", "2,4", "3,1", "3,4"})
     void afterwardsItHasTheCopiesAndTheVotersAndSurvivesTheLossOfThatMany(int from, int to) {
-        FilledCluster filled = new FilledCluster(nodes(from, 2 * Math.max(from, to) + 1)).publish(200);
+        SimCluster cluster = nodes(from, 2 * Math.max(from, to) + 1);
+        FilledCluster filled = new FilledCluster(to > 2 * from ? AnyRaise.allowedIn(cluster) : cluster).publish(200);
 
         change(filled, to);
         awaitChange(filled, to);
@@ -38,6 +46,45 @@ class ChangingFaultsTest {
         voters(filled).subList(0, to).forEach(filled::destroy);
         filled.cluster.awaitStatus("it goes on", Status.Report::ready);
         filled.publish(20).readAll();
+    }
+
+    /** So many old disks could be all the voters of an earlier time. */
+    @ParameterizedTest
+    @CsvSource({"0,0,1", "1,1,3", "1,2,3", "1,0,1", "3,1,3"})
+    void aRaiseBeyondTwiceTheLowestFIsRefused(int first, int second, int refused) {
+        FilledCluster filled = new FilledCluster(nodes(first, 7)).publish(20);
+        change(filled, second);
+        awaitChange(filled, second);
+        restartAll(filled);
+        filled.cluster.awaitHealthy();
+
+        assertThatThrownBy(() -> change(filled, refused))
+                .hasMessageContaining("has had f = " + Math.min(first, second))
+                .hasMessageContaining("standby");
+        assertThat(filled.cluster.status().wantedFaults()).isEqualTo(second);
+    }
+
+    @Test
+    void aLoneNodeGrowsByAStandby() {
+        FilledCluster filled = new FilledCluster(nodes(0, 1)).publish(100);
+        SimCluster grown = filled.cluster.standby("w", 1).start();
+        grown.awaitHealthy();
+        StandbyAdmin admin = grown.client("operator").admin().standby();
+
+        grown.await(admin.switchOver(ofSeconds(30), waiting -> {}));
+        filled.destroy(1);
+        grown.await(admin.detach());
+        grown.machine(1).cutPower();
+
+        assertThat(grown.awaitStatus("it goes on", Status.Report::ready).faults())
+                .isOne();
+        Reader reader = grown.await(grown.client("reader").reader().from(0).openAsync());
+        List<Message> read = new ArrayList<>();
+        grown.world().runUntil("all is read", ofSeconds(30), () -> {
+            read.addAll(reader.poll(Duration.ZERO));
+            return read.size() >= 100;
+        });
+        assertThat(read).hasSize(100);
     }
 
     /** Its disk and its seeds know of no other node. With a fourth node, a spare has had its seat for a while. */
@@ -92,7 +139,8 @@ class ChangingFaultsTest {
     }
 
     private static FilledCluster raisedWithAnOldFirstDisk(int count) {
-        FilledCluster filled = new FilledCluster(nodes(0, 1).set("voter.replace.after", "2s")).publish(20);
+        SimCluster cluster = AnyRaise.allowedIn(nodes(0, 1)).set("voter.replace.after", "2s");
+        FilledCluster filled = new FilledCluster(cluster).publish(20);
         SimDisk.Backup image = filled.disk(1).backUp();
         while (filled.cluster.ids().size() < count) {
             filled.cluster.start(filled.cluster.addNode("broker,sequencer,root"));
@@ -173,6 +221,7 @@ class ChangingFaultsTest {
     @Test
     void loweringDropsTheVotersThatAreDown() {
         FilledCluster filled = new FilledCluster(nodes(2, 5)).publish(100);
+        filled.cluster.awaitHealthy();
         filled.destroy(1);
         filled.destroy(2);
 
@@ -212,8 +261,21 @@ class ChangingFaultsTest {
         Map<String, List<Integer>> left = filled.holders();
         left.keySet().retainAll(stored);
         assertThat(left.values()).isNotEmpty().allMatch(holders -> holders.size() == 2);
-        IntStream.rangeClosed(8, 5 + count).forEach(filled::destroy);
+        assertThat(left.values()).allMatch(holders -> holders.stream().anyMatch(small::contains));
+        // With ten, what is written since may lie in the large rack alone. The index of the older messages can be among
+        // that.
+        Set<String> inSmall =
+                small.stream().flatMap(node -> segmentsOn(filled, node)).collect(Collectors.toSet());
+        IntStream.rangeClosed(8, 5 + count)
+                .filter(node -> count == 5 || segmentsOn(filled, node).allMatch(inSmall::contains))
+                .forEach(filled::destroy);
         filled.readAll();
+    }
+
+    private static Stream<String> segmentsOn(FilledCluster filled, int node) {
+        return Stream.of(".segment", ".part")
+                .flatMap(suffix -> filled.files(node, suffix).stream())
+                .map(path -> path.replaceFirst("\\..*", ""));
     }
 
     @Test
