@@ -107,6 +107,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How do transactions fit one gap-free order?](transactions.md) | Batches are stored at once, and get their positions at the commit. Segments are pinned meanwhile |
 | [How do Kafka's transactions fit that?](kafka-transactions.md) | The transactor's shard has all state, each partition is a stream, and a request acts under what its connection was told |
 | [What is a Kafka producer told when its transaction cannot go on?](kafka-transaction-errors.md) | "Fenced" only where Kafka says so. Rebalances and deletions abort nothing |
+| [How are their late requests stopped, if no timely one is refused?](kafka-late-requests.md) | By the ages of connections, and by checking a batch against the one that was meant |
 | [How is an open safe to repeat?](identity-leases.md) | The shard stores its nonce, and the expiry that it promised |
 | [How does silence count when a shard moves?](idle-marks.md) | Each owner records it for those that it has never heard from |
 | [How do publishers and members live behind HTTP?](http-groups-and-publishers.md) | A session is the shard's identity, so no node keeps it. A member is a Java reader in the node that streams to it |

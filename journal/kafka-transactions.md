@@ -23,6 +23,8 @@ The partition's end is asked while the batch is being staged, so it adds no wait
 
 ## Late requests
 
+This is the design of 0.6. [Release 0.7 replaced most of it](kafka-late-requests.md).
+
 With librdkafka on Kafka 4.4, a delayed `EndTxn` committed half of the next transaction. Kafka's fix needs new Java clients. Here a request acts under the number that its connection was told, and is otherwise refused once.
 
 That would refuse every `TxnOffsetCommit`, since a group's coordinator hears of no beginning. So the shard remembers the connection that brought the last offsets. It can be late only if the client has left it, and then has either repeated the request elsewhere or aborted.

@@ -71,6 +71,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-old-voter-after-raise-reuses-positions](record-old-voter-after-raise-reuses-positions.md) | After a raise of f from 0, one old disk acknowledged positions a second time |
 | [stress-one-reader-of-compressed-batches-stops-every-node](stress-one-reader-of-compressed-batches-stops-every-node.md) | A filtered reader of well-compressed batches ran every small node out of memory |
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
+| [kafka-late-batch-joins-next-transaction](kafka-late-batch-joins-next-transaction.md) | A delayed batch of an aborted Kafka transaction was committed in place of a confirmed one |
+| [kafka-kafkajs-commits-twice-after-abort](kafka-kafkajs-commits-twice-after-abort.md) | After one abort, kafkajs's transactions held records twice |
+| [kafka-librdkafka-abort-hangs-after-abort](kafka-librdkafka-abort-hangs-after-abort.md) | librdkafka's abort hung for a minute if it followed another |
+| [kafka-kafkajs-commit-fails-when-listener-restarts](kafka-kafkajs-commit-fails-when-listener-restarts.md) | kafkajs could not end a transaction whose listener had restarted |
 
 ## Fixed in 0.6
 

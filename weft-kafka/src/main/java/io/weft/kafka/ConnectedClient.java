@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
+import io.weft.kafka.common.ConnectionAge;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.FetchHandler;
@@ -120,7 +120,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 new BatchOrigin(
                         lane.control().liveness::endBeforeAccept,
                         lane.control().liveness::settledEnd,
-                        () -> lane.loop().execute(this::sendAway)));
+                        () -> lane.loop().execute(this::sendAway)),
+                new ConnectionAge(lane.loop(), lane.control().liveness.hasJustWoken()));
         this.fetchHandler = new FetchHandler(lane.fetching());
         this.dispatcher = new Dispatcher(lane, peer, producer, fetchHandler, this::retire);
     }
@@ -474,7 +475,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             });
         }
         if (retiring && isIdle()) {
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            GentleClose.begin(channel, lane.loop());
         }
         responses.flush();
     }

@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -41,6 +42,14 @@ final class KafkaProducer {
     /** Soft state: the connection that brought the last offsets, or 0. */
     long offsetsFrom;
 
+    /** Soft state: the last transaction that this owner has seen begin, and when. */
+    long beganIn = -1;
+
+    long beganNs;
+
+    /** Soft state: when this owner last aborted a transaction at the producer's request, if it has. */
+    long abortedNs = Long.MIN_VALUE;
+
     private final Map<String, Stream> byPartition = new LinkedHashMap<>(0);
     private final Int2ObjectMap<Stream> bySlot = new Int2ObjectOpenHashMap<>(0);
     private int streamBytes;
@@ -58,6 +67,12 @@ final class KafkaProducer {
         int staged;
         boolean idleSinceAbort;
 
+        @Nullable
+        Unproven unproven;
+
+        /** Soft state: the last transaction to which the producer has added the partition. It is kept only after an abort. */
+        long addedIn = -1;
+
         Stream(String partition) {
             this.partition = partition;
         }
@@ -71,8 +86,23 @@ final class KafkaProducer {
         }
     }
 
+    /**
+     * A stream's first batch in a transaction, if that may be a {@linkplain LateBatches late one}.
+     *
+     * @param rewound whether the stream went back to its sequence
+     */
     @Sized
-    record SavedStream(String partition, long identity, long before, long number, int staged, boolean idleSinceAbort) {}
+    record Unproven(long transaction, int sequence, long digest, boolean rewound) {}
+
+    @Sized
+    record SavedStream(
+            String partition,
+            long identity,
+            long before,
+            long number,
+            int staged,
+            boolean idleSinceAbort,
+            @Added @Nullable Unproven unproven) {}
 
     @Sized
     record Saved(
@@ -126,7 +156,13 @@ final class KafkaProducer {
     Saved save() {
         List<SavedStream> streams = streams().stream()
                 .map(each -> new SavedStream(
-                        each.partition, each.identity, each.before, each.number, each.staged, each.idleSinceAbort))
+                        each.partition,
+                        each.identity,
+                        each.before,
+                        each.number,
+                        each.staged,
+                        each.idleSinceAbort,
+                        each.unproven))
                 .toList();
         return new Saved(streams, List.copyOf(groups), tickets.toLongArray(), begun, aborts, overruled);
     }
@@ -137,6 +173,7 @@ final class KafkaProducer {
             stream.number = each.number;
             stream.staged = each.staged;
             stream.idleSinceAbort = each.idleSinceAbort;
+            stream.unproven = each.unproven;
         }
         groups.addAll(saved.groups);
         LongStream.of(saved.tickets).forEach(tickets::add);

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.context.Cluster;
 import io.weft.core.context.TransactionRequests.OpenAs;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
@@ -17,6 +18,7 @@ import io.weft.protocol.transaction.ProducerMessages.ListedStream;
 import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
 import io.weft.protocol.transaction.ProducerMessages.OpenStream;
 import io.weft.protocol.transaction.ProducerMessages.OpenedStream;
+import io.weft.protocol.transaction.ProducerMessages.Opener;
 import io.weft.protocol.transaction.ProducerMessages.Phase;
 import io.weft.protocol.transaction.ProducerMessages.ProducerPage;
 import io.weft.protocol.transaction.ProducerMessages.ProducerRequest;
@@ -50,6 +52,8 @@ final class KafkaTransactions {
     private final Slices slices;
     private final TransactorJournal journal;
     private final Transactions transactions;
+    private final LateBatches late;
+    private final Cluster cluster;
     private final long firstId;
     private final Loop loop;
     private final long startNs;
@@ -64,6 +68,8 @@ final class KafkaTransactions {
         this.slices = slices;
         this.journal = journal;
         this.transactions = transactions;
+        this.late = new LateBatches(buckets.publishers);
+        this.cluster = context.cluster();
         this.firstId = context.firstIdentity();
         this.loop = context.loop();
         this.startNs = loop.nowNs();
@@ -103,33 +109,47 @@ final class KafkaTransactions {
 
     void check(CheckProducer request, Reply<ProducerState> reply) {
         withUsable(request, reply, (transactor, producer) -> {
-            if (!request.records()) {
-                reply.send(state(Verdict.DONE, transactor));
-                return;
-            } else if (!producer.begun && !transactor.open && request.number() != transactor.number) {
+            if (request.number() == transactor.number) {
+                producer.beganNs = producer.beganIn == transactor.number ? producer.beganNs : loop.nowNs();
+                producer.beganIn = transactor.number;
+                if (producer.aborts > 0) {
+                    request.partitions().forEach(partition -> noteAdded(transactor, partition));
+                }
+            } else if (request.records() && !producer.begun && !transactor.open) {
                 // It would hide from an abort that the last transaction was committed, and the other way round.
                 reply.send(stale(transactor, transactor.endedNs));
+                return;
+            }
+            ProducerState state = state(Verdict.DONE, transactor, ageNs(transactor.endedNs), null);
+            if (!request.records()) {
+                reply.send(state);
                 return;
             } else if (!producer.begun) {
                 journal.record(transactor, new TransactorChange.Begun(transactor.epoch()));
             }
-            answer(reply, state(Verdict.DONE, transactor));
+            answer(reply, state);
         });
     }
 
     void openStream(OpenStream request, Reply<ProducerState> reply) {
         withUsable(request, reply, (transactor, producer) -> {
             KafkaProducer.Stream stream = producer.stream(request.partition());
-            if (request.aborts() != producer.aborts) {
-                reply.send(state(Verdict.STALE, transactor));
-            } else if (stream == null && !hasRoomForStream(transactor, request)) {
+            Opener opener = cluster.view().hasFormat(7) ? request.opener() : null;
+            LateBatches.Finding finding = late.judge(transactor, request, opener);
+            if (finding == LateBatches.Finding.STALE) {
+                reply.send(state(
+                        Verdict.STALE, transactor, opener == null ? 0 : Math.max(1, ageNs(producer.abortedNs)), null));
+            } else if (finding == LateBatches.Finding.MIXED) {
+                abort(transactor, AbortCause.LATE_REQUEST, reply);
+            } else if (stream == null && !hasRoomForStream(transactor, request.partition())) {
                 abort(transactor, AbortCause.NO_MEMORY, reply);
             } else {
-                long sequence = stream == null ? 0 : stream.sequence(buckets.publishers);
-                if (stream != null && stream.idleSinceAbort && request.rewindTo() >= 0) {
-                    sequence = Math.min(sequence, request.rewindTo());
-                }
-                stream = journal.openStream(transactor, request.partition(), sequence);
+                long sequence = late.nextSequence(stream, request, opener);
+                KafkaProducer.Unproven unproven = finding == LateBatches.Finding.UNPROVEN
+                        ? late.remembered(
+                                Objects.requireNonNull(stream), Objects.requireNonNull(opener), transactor.number)
+                        : null;
+                stream = journal.openStream(transactor, request.partition(), sequence, unproven);
                 transactions.touch(transactor);
                 OpenedStream opened = new OpenedStream(stream.identity, sequence, stream.stagedIn(transactor.number));
                 answer(reply, state(Verdict.DONE, transactor, 0, opened));
@@ -179,10 +199,11 @@ final class KafkaTransactions {
         if (!transactor.open && transactor.aborted == null && !transactor.requireProducer().begun && !request.begun()) {
             answerLast(transactor, request, reply);
         } else if (request.number() != transactor.number) {
-            reply.send(state(Verdict.STALE, transactor));
+            reply.send(stale(transactor, beganNs(transactor)));
         } else if (!request.commit()) {
             transactions.touch(transactor);
             transactor.endedNs = loop.nowNs();
+            transactor.requireProducer().abortedNs = loop.nowNs();
             journal.abort(transactor, AbortCause.ASKED);
             journal.record(transactor, new TransactorChange.Resumed(transactor.epoch()));
             answerLast(transactor, request, reply);
@@ -269,9 +290,30 @@ final class KafkaTransactions {
                 && id > buckets.get(request.bucket()).transactors.lastOverruledId();
     }
 
-    private boolean hasRoomForStream(Transactor transactor, OpenStream request) {
-        return buckets.get(request.bucket()).transactors.streams() < MAX_STREAMS_IN_BUCKET
-                && journal.hasRoomForStream(transactor, request.partition());
+    /** A partition that has no stream yet gets one, so that its memory is counted. Without room it is left out. */
+    private void noteAdded(Transactor transactor, String partition) {
+        KafkaProducer.Stream stream = transactor.requireProducer().stream(partition);
+        if (stream == null && !slices.isShortOfSpace() && hasRoomForStream(transactor, partition)) {
+            stream = journal.openStream(transactor, partition, 0, null);
+        }
+        if (stream != null) {
+            stream.addedIn = transactor.number;
+        }
+    }
+
+    /** A time by which the producer had begun the current transaction, and so had sent every end of the last. */
+    private long beganNs(Transactor transactor) {
+        KafkaProducer producer = transactor.requireProducer();
+        if (producer.beganIn == transactor.number) {
+            return producer.beganNs;
+        }
+        boolean isInherited = (transactor.open || producer.begun) && transactor.endedNs == Long.MIN_VALUE;
+        return isInherited ? startNs : loop.nowNs();
+    }
+
+    private boolean hasRoomForStream(Transactor transactor, String partition) {
+        return buckets.get(transactor.id().bucket()).transactors.streams() < MAX_STREAMS_IN_BUCKET
+                && journal.hasRoomForStream(transactor, partition);
     }
 
     private void withUsable(
@@ -315,7 +357,11 @@ final class KafkaTransactions {
     }
 
     private ProducerState stale(Transactor transactor, long sinceNs) {
-        return state(Verdict.STALE, transactor, loop.nowNs() - Math.max(startNs, sinceNs), null);
+        return state(Verdict.STALE, transactor, ageNs(sinceNs), null);
+    }
+
+    private long ageNs(long sinceNs) {
+        return loop.nowNs() - Math.max(startNs, sinceNs);
     }
 
     private static ProducerState state(

@@ -36,7 +36,13 @@ sealed interface TransactorChange {
     /** A Kafka producer's stream gets a new identity, whose first message has that sequence. */
     @Sized
     @Tag(0x19B4E6D2)
-    record StreamOpened(long epoch, String partition, long identity, long sequence) implements TransactorChange {}
+    record StreamOpened(
+            long epoch,
+            String partition,
+            long identity,
+            long sequence,
+            @Added KafkaProducer.@Nullable Unproven unproven)
+            implements TransactorChange {}
 
     /** A Kafka producer has begun its next transaction. That holds nothing yet, and so does not age. */
     @Sized

@@ -115,12 +115,15 @@ final class TransactorJournal {
         return bucket.transactors.require(epoch);
     }
 
-    KafkaProducer.Stream openStream(Transactor transactor, String partition, long sequence) {
+    KafkaProducer.Stream openStream(
+            Transactor transactor, String partition, long sequence, KafkaProducer.@Nullable Unproven unproven) {
         Bucket bucket = buckets.ofPublisher(transactor.epoch());
         KafkaProducer.Stream earlier = transactor.requireProducer().stream(partition);
         int row = earlier == null ? -1 : buckets.publishers.require(earlier.identity);
         long identity = buckets.publishers.newId(bucket.number, row, firstId);
-        record(transactor, new TransactorChange.StreamOpened(transactor.epoch(), partition, identity, sequence));
+        record(
+                transactor,
+                new TransactorChange.StreamOpened(transactor.epoch(), partition, identity, sequence, unproven));
         if (earlier == null) {
             room.count(bucket, identity, 1);
         }

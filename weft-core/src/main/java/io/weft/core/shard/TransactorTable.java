@@ -221,7 +221,7 @@ final class TransactorTable {
             } else {
                 publishers.keepNewest(publishers.require(earlier.identity), 0);
             }
-            producer.open(opened.partition(), opened.identity(), opened.sequence());
+            producer.open(opened.partition(), opened.identity(), opened.sequence()).unproven = opened.unproven();
             idleMarks.drop(opened.identity());
             publishers.open(opened.identity(), Principal.TRUSTED.id(), Publishers.STOP_AT_LOSS | Publishers.STAGES);
         } else if (change instanceof TransactorChange.Begun) {

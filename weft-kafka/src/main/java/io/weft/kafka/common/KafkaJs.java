@@ -20,6 +20,7 @@ final class KafkaJs implements Quirks {
 
     private static final short METADATA = 6;
     private static final short PRODUCE = 7;
+    private static final short END_TXN = 1;
 
     /** Java's client 2.0 sends this, and asks for metadata as kafkajs does. */
     private static final short JAVA_2_0_PRODUCE = 6;
@@ -49,6 +50,11 @@ final class KafkaJs implements Quirks {
     @Override
     public boolean judgesWholeSends(short produceVersion) {
         return produceVersion == PRODUCE;
+    }
+
+    @Override
+    public boolean mayNeverRepeatEnds(short endVersion) {
+        return endVersion == END_TXN;
     }
 
     /** Most others give a batch no leader epoch. sarama's has another producer epoch, or in older releases no highest timestamp. */

@@ -32,6 +32,11 @@ public interface Quirks {
         return false;
     }
 
+    /** Whether its producer may be one that ends with a failed {@code EndTxn}. Then none of those is ever late. */
+    default boolean mayNeverRepeatEnds(short endVersion) {
+        return false;
+    }
+
     /** Whether a batch's sender gives a failed batch's sequence number to the next, so that numbers prove nothing. */
     default boolean renumbers(short produceVersion, RecordBatch batch) {
         return false;

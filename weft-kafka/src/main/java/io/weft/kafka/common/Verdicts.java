@@ -64,6 +64,7 @@ public final class Verdicts {
                             NO_MEMORY,
                             NO_DISK_SPACE,
                             INCOMPLETE,
+                            LATE_REQUEST,
                             KEYS_MOVED,
                             TOPIC_DELETED -> false;
                 };

@@ -18,10 +18,17 @@ public final class StagedOffsets {
     private final List<Query> queries = new ArrayList<>();
     private final List<PartitionProduceResponse> answers = new ArrayList<>();
 
+    private volatile boolean isAnyStaged;
+
     /** The partition must exist. */
     public void add(String topic, PartitionProduceResponse answer) {
         queries.add(Query.ofEnd(new TopicPartition(topic, answer.index())));
         answers.add(answer);
+    }
+
+    /** Once they are numbered. */
+    public boolean isAnyStaged() {
+        return isAnyStaged;
     }
 
     /** It asks at once, while the batches are being staged. Each then has that second part as its offset. The result never fails. */
@@ -30,6 +37,7 @@ public final class StagedOffsets {
                 .handle((ends, thrown) -> staged.thenApply(response -> {
                     for (int i = 0; i < answers.size(); i++) {
                         PartitionProduceResponse answer = answers.get(i);
+                        isAnyStaged |= answer.errorCode() == Errors.NONE.code();
                         if (answer.errorCode() == Errors.NONE.code() && thrown == null) {
                             answer.setBaseOffset(ends.get(i).highest() + answer.baseOffset());
                         } else if (answer.errorCode() == Errors.NONE.code()) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -62,6 +63,20 @@ final class KafkaJsSends {
                         && context.listeners().hasJustBecomeHome()
                 ? storeUnlessRepeated(request, first.baseSequence(), store)
                 : store.get();
+    }
+
+    /**
+     * kafkajs repeats a whole send if any part has failed, and spreads its records anew. So a part that is in the transaction would be there
+     * twice, and the send must fail for good.
+     */
+    static ProduceResponseData endIfPartlyStaged(Caller caller, ProduceResponseData response, boolean isAnyStaged) {
+        if (isAnyStaged && caller.quirks().judgesWholeSends(caller.version())) {
+            response.responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .filter(part -> Errors.forCode(part.errorCode()).exception() instanceof RetriableException)
+                    .forEach(part -> part.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code()));
+        }
+        return response;
     }
 
     private static CompletableFuture<ProduceResponseData> refuse(Errors error) {

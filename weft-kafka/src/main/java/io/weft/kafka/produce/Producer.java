@@ -3,6 +3,7 @@ package io.weft.kafka.produce;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.ConnectionAge;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.Quirks;
@@ -50,6 +51,7 @@ public final class Producer {
     private final Context context;
     private final PartitionWriters writers;
     private final BatchOrigin origin;
+    private final ConnectionAge age;
     private final StoredBatches stored;
     private final KafkaJsSends sends;
     private final Map<Record, AppendQueue> sequences = new HashMap<>();
@@ -81,10 +83,11 @@ public final class Producer {
 
     private record StreamKey(Claim producer, String partition) {}
 
-    public Producer(Context context, PartitionWriters writers, BatchOrigin origin) {
+    public Producer(Context context, PartitionWriters writers, BatchOrigin origin, ConnectionAge age) {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
+        this.age = age;
         this.sends = new KafkaJsSends(context, origin);
         this.stored = new StoredBatches(context.loop(), context.weft().log(), context.topics());
     }
@@ -173,7 +176,8 @@ public final class Producer {
         if (staged != null) {
             transactionalRequests++;
             answered.thenRun(() -> transactionalRequests--);
-            return staged.number(context.extents(), caller.principal(), answered);
+            return staged.number(context.extents(), caller.principal(), answered)
+                    .thenApply(numbered -> KafkaJsSends.endIfPartlyStaged(caller, numbered, staged.isAnyStaged()));
         }
         return request.acks() == 0 ? answered : answered.thenCompose(stored::number);
     }
@@ -259,7 +263,7 @@ public final class Producer {
                         caller.principal(), transactionalId, append.batch.producerId(), append.batch.producerEpoch()),
                 append.topic + "/" + append.partition);
         boolean renumbers = caller.quirks().judgesWholeSends(caller.version());
-        return sequence(key, () -> new StagedSequence(context, caller, key.producer, key.partition, renumbers));
+        return sequence(key, () -> new StagedSequence(context, caller, age, key.producer, key.partition, renumbers));
     }
 
     private AppendQueue sequence(Record key, Supplier<AppendQueue> ifNew) {

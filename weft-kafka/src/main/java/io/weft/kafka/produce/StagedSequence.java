@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Gateway;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.ConnectionAge;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.transaction.ProducerMessages.Claim;
 import io.weft.protocol.transaction.ProducerMessages.OpenStream;
 import io.weft.protocol.transaction.ProducerMessages.OpenedStream;
+import io.weft.protocol.transaction.ProducerMessages.Opener;
 import io.weft.protocol.transaction.ProducerMessages.ProducerState;
 import io.weft.protocol.transaction.ProducerMessages.Staged;
 import io.weft.protocol.transaction.ProducerMessages.Verdict;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is staged only if its sequence is the stream's count.
- *   <li>It is staged only if every abort that its producer has asked for was known here before it arrived. Otherwise it may be of an aborted
- *       transaction, and its client is told to send it again.
+ *   <li>A connection that is older than the producer's last abort stages only what the shard awaits, and can check. Any other batch
+ *       ends it. A client that means that batch sends it again, on a connection that is young enough.
  *   <li>A repeat is acknowledged only if its first copy is in the open transaction.
  * </ul>
  *
@@ -44,6 +46,7 @@ final class StagedSequence extends AppendQueue {
     private static final int SMALL_BATCH_BYTES = 8 << 10;
 
     private final Caller caller;
+    private final ConnectionAge age;
     private final Claim producer;
     private final String partition;
 
@@ -54,7 +57,11 @@ final class StagedSequence extends AppendQueue {
     private final ArrayDeque<Append> takenBack = new ArrayDeque<>(0);
 
     private long opens;
+
+    /** How many of the producer's aborts this connection is known to have followed. */
     private long aborts;
+
+    private long identity;
     private int stagedAtOpen;
     private long sequenceAtOpen;
     private int excusedGaps;
@@ -63,9 +70,16 @@ final class StagedSequence extends AppendQueue {
     /** If it renumbers: the sequence of the last batch that was staged here, mixed with its records' digest. */
     private long lastStaged;
 
-    StagedSequence(Producer.Context context, Caller caller, Claim producer, String partition, boolean renumbers) {
+    StagedSequence(
+            Producer.Context context,
+            Caller caller,
+            ConnectionAge age,
+            Claim producer,
+            String partition,
+            boolean renumbers) {
         super(context);
         this.caller = caller;
+        this.age = age;
         this.producer = producer;
         this.partition = partition;
         this.renumbers = renumbers;
@@ -161,10 +175,12 @@ final class StagedSequence extends AppendQueue {
         dropPublisher();
         waiting = true;
         opens++;
+        Opener opener = new Opener(append.sequence, append.count(), mark(append), identity, renumbers);
         Gateway.ask(
                         context.weft(),
-                        new OpenStream(producer, partition, append.abortsBefore, renumbers ? append.sequence : -1))
-                .thenCompose(this::adopt)
+                        new OpenStream(
+                                producer, partition, append.abortsBefore, renumbers ? append.sequence : -1, opener))
+                .thenCompose(state -> adopt(append, state))
                 .whenComplete((done, thrown) -> {
                     waiting = false;
                     if (thrown != null) {
@@ -177,24 +193,38 @@ final class StagedSequence extends AppendQueue {
                 });
     }
 
-    private CompletableFuture<Void> adopt(ProducerState state) {
+    private CompletableFuture<Void> adopt(Append append, ProducerState state) {
         OpenedStream stream = state.stream();
-        if (stream == null) {
-            boolean stale = state.verdict() == Verdict.STALE;
-            aborts = stale ? state.aborts() : aborts;
-            // Every client retries the first, and takes it to mean that nothing was written.
-            failQueue(
-                    stale ? Errors.NOT_ENOUGH_REPLICAS : Verdicts.error(state, ApiKeys.PRODUCE, caller),
-                    Verdicts.message(state));
+        if (state.verdict() == Verdict.STALE) {
+            onStale(append, state);
+            return completedFuture(null);
+        } else if (stream == null) {
+            failQueue(Verdicts.error(state, ApiKeys.PRODUCE, caller), Verdicts.message(state));
             return completedFuture(null);
         }
         return Gateway.adopt(context.weft(), builder("stream"), stream.identity())
                 .thenAccept(opened -> {
                     publisher = opened;
+                    identity = stream.identity();
                     next = stream.sequence();
                     sequenceAtOpen = next;
                     stagedAtOpen = stream.staged();
                 });
+    }
+
+    /** Every client retries this refusal, and takes it to mean that nothing was written. */
+    private void onStale(Append append, ProducerState state) {
+        if (age.isUnder(state.ageNs())) {
+            aborts = state.aborts();
+            append.abortsBefore = aborts;
+            return;
+        } else if (state.ageNs() == 0) {
+            // During an upgrade the shard may tell no age, and only what comes after this refusal is taken.
+            aborts = state.aborts();
+        } else {
+            append.origin.retire.run();
+        }
+        failQueue(Errors.NOT_ENOUGH_REPLICAS, Verdicts.message(state));
     }
 
     /** A batch that cannot be read is no repeat. */

@@ -25,10 +25,12 @@ import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -55,17 +57,19 @@ import org.slf4j.LoggerFactory;
  * shard decides.
  *
  * <p>Kafka's requests name no transaction, so one that was held up could end the next. Here each acts under the number that its connection
- * was last told, or 0. If that is not the open transaction's, it is refused and the connection is told the number. A client that still
- * means it sends it again. So the connection that began a transaction is never refused, as kafkajs needs.
+ * was last told, or 0. It also goes ahead if the epoch or transaction is older than its connection's last answer. It was sent after that,
+ * so its own repeat cannot have led there.
  *
- * <p>An opening or a beginning also goes ahead if the epoch or transaction is older than its connection's last answer. It was sent
- * after that, so its own repeat cannot have led there.
+ * <p>Any other is refused, and the connection is told the number. A client that still means it sends it again.
  */
 public final class TransactionSession {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionSession.class);
 
     /** Beyond so many producers on a connection, the one that came first is forgotten. */
     private static final int MAX_PRODUCERS = 16;
+
+    private static final Set<ApiKeys> ADDITIONS =
+            EnumSet.of(ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT);
 
     private final Loop loop;
     private final Weft weft;
@@ -78,6 +82,10 @@ public final class TransactionSession {
     private long answeredNs;
 
     private boolean hasAnswered;
+
+    /** What the connection last asked, other than to send, to fetch or to log in. */
+    private @Nullable ApiKeys lastAsked;
+
     private String loggedCause = "";
 
     /** Has a group's coordinator check a request's member and partitions, and the group hold the offsets. The topics are fresh by then. It may complete on any thread. */
@@ -92,6 +100,7 @@ public final class TransactionSession {
         boolean begun;
         long numberForOffsets = -1;
         long numberToBegin;
+        boolean hasAborted;
     }
 
     public TransactionSession(Loop loop, Weft weft, TopicTable topics, Holder holder) {
@@ -104,6 +113,8 @@ public final class TransactionSession {
 
     /** Null if the request is not one of those. A refusal is thrown as one of Kafka's exceptions, or fails the result. */
     public @Nullable CompletableFuture<? extends ApiMessage> answer(Caller caller, ApiMessage request) {
+        ApiKeys before = lastAsked;
+        lastAsked = ApiKeys.forId(request.apiKey());
         if (request instanceof InitProducerIdRequestData init && init.transactionalId() != null) {
             return init(caller, init);
         } else if (request instanceof AddPartitionsToTxnRequestData add) {
@@ -113,7 +124,7 @@ public final class TransactionSession {
         } else if (request instanceof TxnOffsetCommitRequestData commit) {
             return commitOffsets(caller, commit);
         }
-        return request instanceof EndTxnRequestData end ? end(caller, end) : null;
+        return request instanceof EndTxnRequestData end ? end(caller, end, isOnlyTry(caller, before)) : null;
     }
 
     private CompletableFuture<InitProducerIdResponseData> init(Caller caller, InitProducerIdRequestData request) {
@@ -148,12 +159,19 @@ public final class TransactionSession {
 
     /** A listener that was paused has accepted the connection late, so its close counts too. */
     private boolean isStaleButTimely(Caller caller, ProducerState state, long sentAfterNs) {
-        return state.verdict() == Verdict.STALE
-                && state.ageNs() > loop.nowNs() - sentAfterNs
-                && caller.isAwaited().getAsBoolean();
+        return state.verdict() == Verdict.STALE && isTimely(caller, state, sentAfterNs);
     }
 
-    /** Nothing is stored, since a transaction's batches say where it writes. */
+    private boolean isTimely(Caller caller, ProducerState state, long sentAfterNs) {
+        return state.ageNs() > loop.nowNs() - sentAfterNs && caller.isAwaited().getAsBoolean();
+    }
+
+    /** Without a question about versions before it, a first request may have waited for its connection to be accepted. */
+    private boolean isDated(Caller caller) {
+        return hasAnswered || caller.software() != Software.PERHAPS_KAFKAJS;
+    }
+
+    /** A transaction's batches say where it writes. The shard needs these only to know which batches to await after an abort. */
     private CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
             Caller caller, AddPartitionsToTxnRequestData request) {
         Claim claim = Verdicts.claim(
@@ -183,7 +201,10 @@ public final class TransactionSession {
             allowed.forEach(result -> result.setPartitionErrorCode(Errors.OPERATION_NOT_ATTEMPTED.code()));
             return completedFuture(response);
         }
-        return begin(caller, claim, true).thenApply(begun -> response);
+        List<String> partitions = request.v3AndBelowTopics().stream()
+                .flatMap(topic -> topic.partitions().stream().map(index -> topic.name() + "/" + index))
+                .toList();
+        return begin(caller, claim, partitions, true).thenApply(begun -> response);
     }
 
     private CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(
@@ -192,7 +213,7 @@ public final class TransactionSession {
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         KafkaCoordinator.check(caller, request.groupId());
         // kafkajs never repeats this one. Its offsets begin the transaction instead.
-        return begin(caller, claim, caller.software() != Software.PERHAPS_KAFKAJS)
+        return begin(caller, claim, List.of(), caller.software() != Software.PERHAPS_KAFKAJS)
                 .thenApply(begun -> new AddOffsetsToTxnResponseData());
     }
 
@@ -202,26 +223,32 @@ public final class TransactionSession {
      *
      * @param isRepeated whether the client sends it again if it is refused as stale. Otherwise such a one is answered, and not stored
      */
-    private CompletableFuture<Void> begin(Caller caller, Claim claim, boolean isRepeated) {
+    private CompletableFuture<Void> begin(Caller caller, Claim claim, List<String> partitions, boolean isRepeated) {
         boolean isJava = caller.software() == Software.JAVA;
-        if (isJava && toldOf(claim).begun) {
+        Told known = toldOf(claim);
+        if (isJava && known.begun && !known.hasAborted) {
             return completedFuture(null);
         }
-        Told known = toldOf(claim);
         long sentAfterNs = answeredNs;
-        // Without a question about versions before it, a first request may have waited for its connection to be
-        // accepted.
-        boolean isDated = hasAnswered || caller.software() != Software.PERHAPS_KAFKAJS;
-        CompletableFuture<ProducerState> checked = ask(new CheckProducer(claim, !isJava, known.numberToBegin))
-                .thenCompose(state -> isDated && isStaleButTimely(caller, state, sentAfterNs)
-                        ? ask(new CheckProducer(claim, true, current(state).number()))
-                        : completedFuture(state));
+        boolean isDated = isDated(caller);
+        CompletableFuture<ProducerState> checked = ask(new CheckProducer(
+                        claim, !isJava, known.numberToBegin, partitions))
+                .thenCompose(state -> {
+                    boolean wasInVain = state.verdict() == Verdict.STALE
+                            ? isDated
+                            : state.verdict() == Verdict.DONE && current(state).number() != known.numberToBegin;
+                    return wasInVain && isTimely(caller, state, sentAfterNs)
+                            ? ask(new CheckProducer(
+                                    claim, !isJava, current(state).number(), partitions))
+                            : completedFuture(state);
+                });
         return checked.thenAccept(state -> {
             boolean isStale = state.verdict() == Verdict.STALE;
             if (state.current() != null) {
                 known.number = current(state).number();
                 known.numberToBegin = known.number;
                 known.begun = !isStale;
+                known.hasAborted = state.aborts() > 0;
             }
             if (isRepeated || !isStale) {
                 require(claim, state, ApiKeys.ADD_PARTITIONS_TO_TXN, caller);
@@ -262,14 +289,21 @@ public final class TransactionSession {
     }
 
     /** Java's consumers ask for stable offsets, so its producer need not wait for the groups. kafkajs's would read the old ones. */
-    private CompletableFuture<EndTxnResponseData> end(Caller caller, EndTxnRequestData request) {
+    private CompletableFuture<EndTxnResponseData> end(Caller caller, EndTxnRequestData request, boolean isOnlyTry) {
         Claim claim = Verdicts.claim(
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         Told known = toldOf(claim);
         boolean isJava = caller.software() == Software.JAVA;
         boolean begun = known.begun || (isJava && !request.committed());
         known.begun = false;
+        long sentAfterNs = answeredNs;
+        boolean isDated = isDated(caller);
         return ask(new EndProducerTransaction(claim, request.committed(), known.number, begun, !isJava))
+                .thenCompose(state -> state.verdict() == Verdict.STALE
+                                && (isOnlyTry || (isDated && isTimely(caller, state, sentAfterNs)))
+                        ? ask(new EndProducerTransaction(
+                                claim, request.committed(), current(state).number(), begun, !isJava))
+                        : completedFuture(state))
                 .thenApply(state -> {
                     if (state.verdict() == Verdict.STALE) {
                         known.number = current(state).number();
@@ -280,6 +314,17 @@ public final class TransactionSession {
                     }
                     return new EndTxnResponseData();
                 });
+    }
+
+    /**
+     * kafkajs cannot go on after an end that failed, so its ends are never late. Old releases of sarama look like it, and do repeat theirs.
+     * The copy that they have left behind comes straight after its transaction's last addition, or after a silence on a new connection.
+     * kafkajs's comes so only where that addition has told the connection the number.
+     */
+    private boolean isOnlyTry(Caller caller, @Nullable ApiKeys before) {
+        return caller.quirks().mayNeverRepeatEnds(caller.version())
+                && (before == null ? !caller.mayBeGivenUp() : !ADDITIONS.contains(before))
+                && caller.isAwaited().getAsBoolean();
     }
 
     /** None of these responses has a message, so the log gets the cause, once for a connection's repeats. */

@@ -27,7 +27,9 @@ public enum AbortCause {
     TOO_MANY_OFFSETS(
             Code.FULL,
             "it has offsets of over " + TransactionMessages.MAX_GROUPS
-                    + " groups, or was sent offsets thousands of times: send them once, before the commit");
+                    + " groups, or was sent offsets thousands of times: send them once, before the commit"),
+    LATE_REQUEST(
+            Code.UNAVAILABLE, "a request of an earlier transaction was held up, and may have joined it: do it again");
 
     private static final AbortCause[] ALL = values();
 

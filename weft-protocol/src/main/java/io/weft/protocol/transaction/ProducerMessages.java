@@ -2,6 +2,7 @@ package io.weft.protocol.transaction;
 
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.transaction.TransactionMessages.TransactionRequest;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -58,7 +59,8 @@ public final class ProducerMessages {
     /**
      * @param current the transaction that is open or will be next, if the id has a transactor
      * @param aborts how many the producer has asked for in its epoch
-     * @param ageNs for a stale opening or beginning: that epoch or transaction has been the current one for at least so long
+     * @param ageNs a request that was sent since so long ago is no late one. It counts from the epoch's opening, the last transaction's end or
+     *     abort, or this one's beginning, as the request needs. It is 0 if nothing is known
      */
     public record ProducerState(
             Verdict verdict,
@@ -97,19 +99,43 @@ public final class ProducerMessages {
      *
      * @param records whether that is stored. If not, nothing changes, and an answer that is no refusal may be out of date
      * @param number storing is stale unless this is the transaction's
+     * @param partitions those that the producer adds to the transaction with that number
      */
     @Tag(0x27D6A05E)
-    public record CheckProducer(Claim claim, boolean records, long number) implements ProducerRequest<ProducerState> {}
+    public record CheckProducer(
+            Claim claim,
+            boolean records,
+            long number,
+            @Added List<String> partitions) implements ProducerRequest<ProducerState> {}
 
     /**
      * Gives the producer's stream for a partition a new identity, which fences the one before.
      *
-     * @param aborts it is stale unless the producer has asked for just so many
-     * @param rewindTo a sequence that the stream goes back to if it has had nothing since an abort, or -1
+     * @param aborts how many of the producer's aborts its connection is known to have followed
+     * @param rewindTo without an opener: a sequence that the stream goes back to if it has had nothing since an abort, or -1
      */
     @Tag(0x6B82F4D1)
-    public record OpenStream(Claim claim, String partition, long aborts, int rewindTo)
-            implements ProducerRequest<ProducerState> {}
+    public record OpenStream(
+            Claim claim,
+            String partition,
+            long aborts,
+            int rewindTo,
+            @Added @Nullable Opener opener) implements ProducerRequest<ProducerState> {}
+
+    /**
+     * The batch for which a stream is opened.
+     *
+     * @param digest of its records
+     * @param identity the stream's, when this connection last opened it, or 0
+     * @param renumbers whether its client gives the sequence of a batch that failed to the next
+     */
+    @Sized
+    public record Opener(int sequence, int messages, long digest, long identity, boolean renumbers) {
+        /** How far it lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
+        public int distanceFrom(long count) {
+            return (sequence - (int) count) << 1 >> 1;
+        }
+    }
 
     /**
      * Asks which transaction some offsets are for, and waits for no grant. It is stale unless it comes by the connection that brought the

@@ -52,6 +52,43 @@ class LateTransactionRequestsTest {
     }
 
     @Test
+    void anEndIsTakenAtOnceOnAConnectionThatIsYoungerThanItsTransaction() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
+        Connection ofARepeat = desk.connect(3);
+        desk.run(100);
+        desk.make(left, producer.add(OUT), send(producer, 1, "two"));
+
+        assertThat(desk.errorOf(ofARepeat, producer.end(true))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        desk.make(desk.connect(3), producer.end(true));
+
+        assertThat(desk.texts()).containsExactly("one", "two");
+    }
+
+    @Test
+    void kafkaJsEndsItsTransactionOnAnyConnectionAtItsOnlyTry() {
+        desk.make(left, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
+        desk.make(left, producer.add(OUT), send(producer, 1, "two"));
+        desk.restartAll();
+        desk.make(toEndAsKafkaJs(1), producer.end(true));
+        Connection idle = toEndAsKafkaJs(2);
+        desk.make(desk.connect(3), producer.add(OUT), send(producer, 2, "aborted"));
+
+        desk.make(idle, producer.end(false));
+
+        assertThat(desk.texts()).containsExactly("one", "two");
+    }
+
+    @Test
+    void anEndThatAClientLikeKafkaJsHasRepeatedIsStillLate() {
+        Connection held = toEndAsKafkaJs(1);
+        desk.make(held, producer.add(OUT), send(producer, 0, "first"));
+        desk.make(toEndAsKafkaJs(2), producer.end(true), producer.add(OUT), send(producer, 1, "half"));
+
+        assertThat(desk.errorOf(held, producer.end(true))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(desk.texts()).containsExactly("first");
+    }
+
+    @Test
     void anEndThatIsMeantIsTakenOnAnotherConnectionAtTheSecondTry() {
         desk.make(left, producer.add(OUT), send(producer, 0, "one"), producer.end(true));
         desk.make(left, producer.add(OUT), send(producer, 1, "two"));
@@ -141,11 +178,12 @@ class LateTransactionRequestsTest {
 
     @Test
     void aBatchThatWasGivenUpStaysOutOfTheNextTransaction() {
+        Connection unused = desk.connect(3);
         desk.make(left, producer.add(OUT), send(producer, 0, "aborted"));
         desk.make(next, producer.end(false), producer.add(new TopicPartition(OUT.topic(), 1)));
 
         assertThat(desk.errorOf(left, send(producer, 1, "late"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
-        assertThat(desk.errorOf(desk.connect(3), send(producer, 1, "late"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(desk.errorOf(unused, send(producer, 1, "late"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
 
         desk.make(next, producer.end(true));
         assertThat(desk.texts()).isEmpty();
@@ -204,5 +242,9 @@ class LateTransactionRequestsTest {
 
     private Connection connect(int node, Software software) {
         return desk.listener(node).new Connection(software, Principal.TRUSTED);
+    }
+
+    private Connection toEndAsKafkaJs(int node) {
+        return desk.listener(node).new Connection(Software.PERHAPS_KAFKAJS, Principal.TRUSTED, (short) 1);
     }
 }

@@ -8,6 +8,7 @@ import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.ConnectionAge;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
@@ -89,8 +90,9 @@ final class SimListener {
         return new SimListener(cluster, node, Duration.ZERO);
     }
 
-    Producer newProducer() {
-        return new Producer(context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, () -> {}));
+    Producer newProducer(Runnable retire) {
+        return new Producer(
+                context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, retire), new ConnectionAge(loop, false));
     }
 
     long wallMs() {
@@ -125,8 +127,7 @@ final class SimListener {
         boolean closed;
 
         private final Caller caller;
-        private final Producer producer =
-                new Producer(context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, () -> retired = true));
+        private final Producer producer = newProducer(() -> retired = true);
 
         private Connection(Software software) {
             caller = new Caller(

@@ -109,7 +109,7 @@ public final class SimProducer {
                 throw new AssertionError(thrown);
             }
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : answer.error();
-            if (answer == null || error == Errors.NOT_COORDINATOR) {
+            if (answer == null || error == Errors.NOT_COORDINATOR || connection.isRetired) {
                 connections.remove(role);
             }
             if (error == Errors.NONE) {

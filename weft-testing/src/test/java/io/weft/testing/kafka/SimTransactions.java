@@ -84,8 +84,11 @@ public final class SimTransactions {
 
     /** One client's connection. Its listener never sees it close. */
     final class Connection {
+        /** Whether the listener has ended it. What was sent before that still arrives. */
+        boolean isRetired;
+
         private final Caller caller;
-        private final Producer producer = listener.newProducer();
+        private final Producer producer = listener.newProducer(() -> isRetired = true);
         private final TransactionSession session = new TransactionSession(
                 context.loop(),
                 context.weft(),
@@ -94,7 +97,11 @@ public final class SimTransactions {
                         Futures.on(context.loop(), () -> offsets.hold(sender, request, transaction, ticket)));
 
         Connection(Software software, Principal user) {
-            caller = new Caller(user, software, (short) 7, "test", "", 0, OptionalLong.empty(), () -> true, () -> {});
+            this(software, user, (short) 7);
+        }
+
+        Connection(Software software, Principal user, short version) {
+            caller = new Caller(user, software, version, "test", "", 0, OptionalLong.empty(), () -> true, () -> {});
         }
 
         /** It never completes if the node is killed first. */

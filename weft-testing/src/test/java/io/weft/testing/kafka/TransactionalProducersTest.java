@@ -273,8 +273,8 @@ class TransactionalProducersTest {
         assertThat(desk.errorOf(other, producer.add(GROUP))).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
         desk.cluster.clientMachine("user").actAs(new Writer(7));
         ProducerMessages.Claim forged = new ProducerMessages.Claim("t", 0, producer.id(), 0);
-        assertThatThrownBy(() -> desk.await(
-                        Gateway.ask(desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0))))
+        assertThatThrownBy(() -> desk.await(Gateway.ask(
+                        desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0, List.of()))))
                 .hasMessageContaining("only a Kafka listener");
     }
 

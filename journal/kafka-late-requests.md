@@ -1,0 +1,47 @@
+# How are a Kafka transaction's late requests stopped, if no timely one is refused?
+
+## The problem
+
+Kafka's requests name no transaction, and an abort ends no epoch. Release 0.6 refused each request once that might be late, and took its repeat. That was tried with Java's client, which repeats everything in the same way.
+The others do not. kafkajs [spreads a repeated send anew](bugs/kafka-kafkajs-commits-twice-after-abort.md) and [never repeats an end](bugs/kafka-kafkajs-commit-fails-when-listener-restarts.md), and librdkafka [sends nothing during an abort](bugs/kafka-librdkafka-abort-hangs-after-abort.md).
+Nor was it exact: [the second of two late batches](bugs/kafka-late-batch-joins-next-transaction.md) passed for the repeat of the first.
+
+## Batches
+
+A partition's first batch after an abort comes on an old connection, with the next sequence. Nothing in it says whether its producer has given it up.
+
+| Option | Why not |
+| --- | --- |
+| Close the producer's connections at each abort | It needs every listener, and misses a connection whose first batch is the held one. A send that meets the close hangs librdkafka's next abort, as the refusal did |
+| Refuse only clients that repeat well | The clients that give batches up within an epoch are just those that do not repeat well |
+| Compare the records' timestamps with the abort's time | Programs set them |
+| Keep a digest of each stream's last five batches, and compare repeats | That catches a late batch only if a meant one has its sequence. One behind the transaction's last is committed. It also costs each batch a digest, and each descriptor a field |
+| Take the staged batches of a connection out again | Entries do not say which stream they are of. An abort is as safe, and as rare as a late batch that wins a race of milliseconds |
+| **Take it if the shard awaits one, and let the meant one prove it** | Chosen |
+
+The argument has three steps.
+
+1. A connection that was made after the last abort carries nothing from before it. The shard tells the abort's age, so no clocks are compared. A listener that has just woken from a pause dates no connection.
+2. A client adds a partition to its transaction only when it has a batch for it, and commits only once that is answered. If it keeps its epoch, that batch has no higher sequence than the first that it gave up, or it would leave a gap.
+3. So an old connection may open a stream that is added and has had nothing since the abort. The shard stores the digest of that one batch. Whoever opens the stream next in that transaction either begins beyond it, and so has had its answer, or repeats exactly what is staged. Otherwise the transaction is aborted.
+
+Any other batch on an old connection is refused, and the connection ends. It learns nothing from that. This happens after a fault, or when a partition's leader moves, where Kafka refuses too.
+Once no late batch can be in a transaction, a repeat there needs no comparison. Only kafkajs gives one sequence to two batches of a transaction, and its repeats are compared as before.
+
+**Sequences that go back.** librdkafka and kafkajs use a sequence again after an abort, even if its batch was staged. A young connection may now do so with any client. That had ended librdkafka with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+On an old connection the batch may be the held copy of one whose repeat was answered, and the meant batch then follows it without a gap.
+
+**A wrong guess:** that kafkajs could be refused there like the others. One part of its send is then staged, so the send must fail, and after that abort the staged part is the one that goes back. The two would take turns for ever.
+So its batch is taken, and any other connection that continues the stream in that transaction aborts it.
+
+**What it costs.** If a connection fails before the first answer in a partition's first transaction after an abort, with several batches staged, that transaction is aborted too.
+Java's producer asks the shard for each added partition once it has aborted in its epoch, with no wait for a disk.
+
+**What it does not cover.** A client that adds a partition, sends nothing to it, and commits, or that skips the sequence of a batch whose outcome it does not know. Neither can be told from a timely run without refusing it.
+
+## Ends
+
+An end on a connection that was not told the transaction's number is taken if the connection's last answer is younger than the transaction's beginning. The last transaction's end would not do: a second copy can be sent after the first has ended it.
+
+That does not help kafkajs on an old connection, or after a takeover, which forgets the time. But kafkajs cannot go on in its epoch after a failed end, so none of its ends is late. Releases of sarama that ask for no versions send the same request, and do repeat it.
+The copy that they leave behind comes straight after an addition on its connection, or after a silence on a new one. Only those are refused. kafkajs looks up its coordinator before each request, on any connection, so it meets that only if the coordinator leaves and returns within a few transactions.
