@@ -33,17 +33,40 @@ Where a recovery has lost the counts themselves, they follow from the newest sam
 
 ## Where the counts are gone
 
-No sample may be left, or a later trim may have passed it. Or a recovery has given up records, of which only [an upper bound](bugs/recovery-excuses-offsets-that-lost-records.md) is known.
-Take a consumer at offset 100, and a partition that had lost either 100 or 120 records by then. All that the cluster still stores is the same in both runs, so one of them must get the wrong answer.
+No sample may be left. Or a recovery has given up records, of which only [an upper bound](bugs/recovery-excuses-offsets-that-lost-records.md) is known.
+Take a consumer at offset 100, and a partition that had lost either 100 or 120 records by then. All that the cluster still stores is the same in both runs, so both get one answer. The same goes for [a number that two records have had](bugs/reused-offset-resets-commit.md).
 
 | Answer | To the one that lost nothing | To the one that lost records |
 | --- | --- | --- |
 | Out of range, as in 0.5 | By Kafka's default it goes to the end, and skips records that are kept | It is told, and skips those too |
-| **Go on at the first kept record** | It repeats some | It gets all that is kept. Only the node's log and the answer's start show the loss |
+| Go on at the first kept record, as in 0.6 | It repeats some | It is not told |
 | Out of range, and then give the earliest offset for the latest, on paper | It repeats some | It is told. But whoever really asks for the end gets a wrong answer |
+| **`CORRUPT_MESSAGE`, until it seeks** | It is stopped, and skips nothing | It is told, and skips nothing |
 
-So `PartitionExtent.Former` has two bounds for the offset that the first kept record had. Below the lower one a loss is sure, and is told. It is the highest of the records counted below the start,
-the end of a deleted forebear, and the base of the last lost record's numbering. Between the bounds a consumer goes on. Once a record from after the renumbering is lost, every older offset is told again.
+A fetch's answer has no text, so the code decides. Java's client throws this one from `poll` as a `KafkaException`. It only logs or retries the other codes that it knows, and throws `IllegalStateException` for the rest.
 
-The cost is that [a trim can pass untold](bugs/model-recovery-hides-trim-from-kafka.md) there, also to a consumer that has a new offset.
-Where the counts are known, a number that is both a kept record's old offset and a lost one's new offset is [still out of range](bugs/reused-offset-resets-commit.md).
+`LastLoss` has the one rule. A record has at most two offsets: its first, consecutive one, and its position. Take the last record that a partition has lost.
+
+| An offset | Gets |
+| --- | --- |
+| Above that record's present offset | Records |
+| Not above its first offset, even by the lowest bound of that | Out of range |
+| Above the highest bound, and below every position that a consumer can have been given | Records |
+| Any other | The error |
+
+A wrong guess was that a number which can only be a position proves a loss. But a consumer with an old offset goes back to the first kept record, where the next trim may overtake it. It has read all that goes, and "out of range" would make it skip what came since.
+
+## Keeping what tells
+
+The error stops consumers that have lost nothing, so it should be rare. In 0.6 the first trim past the voided sample lost the former offsets, which would now stop every consumer of a quiet partition that was not running.
+
+| Option | Verdict |
+| --- | --- |
+| **Store each partition's shortfall in the sample at the log's start** | Chosen. A trim waits for that sample anyway, so there is no race. It takes 8 bytes for each partition of a topic that has lost counts, in each trim until the next renumbering, and format 7 |
+| Have the leader store them in the topics' records | It races with the next trim, and every listener would hold them |
+| **Trust a connection's bookmark across a renumbering** | Chosen too. It spares running consumers after a forced trim that could store no sample |
+| Keep all counts at the log's start in the root | Only that outlives the loss of every sample. But each trim would put every partition's count through the root's log |
+| Never use a number twice | Offsets would have to exceed positions, on which `__weft_log`, the cut of commits at a recovery and every file rest. It would not help where the counts are gone, nor a consumer that repeats records |
+| Do not renumber while the counts can be worked out backwards | A forced trim would have to rely on a sample that it cannot read first, and it exists for when the index is stuck |
+
+Records that a recovery gives up above the log's start are no part of this. Its plan names them, and all readers pass them.

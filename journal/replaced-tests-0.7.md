@@ -26,3 +26,18 @@ These are all such changes since 0beb6ea7, apart from new arguments, new format 
 | --- | --- |
 | `LateTransactionRequestsTest.aBatchThatWasGivenUpStaysOutOfTheNextTransaction` | Its second late batch came on a connection that was made after the abort, where [none can](kafka-late-requests.md). That connection is now made before. The assertions are the same |
 | `SimProducer` | It leaves a connection that the listener has ended, as real clients do |
+# Tests that 0.7 changed
+
+Each encoded a bug, or an answer that a fix has changed.
+
+## Kafka's offsets after a renumbering
+
+[A loss that is not sure](renumbered-offsets.md#where-the-counts-are-gone) now gets `CORRUPT_MESSAGE`, for which no client resets.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `OffsetsBelowTheDisksTest` with no count left, and `RenumberedOffsetsTest` after a recovery gives up records | That error, where records were accepted | They allowed an untold loss |
+| `ReusedOffsetsTest.norDoesAConsumerThatHasNotCommitted` | That error, and all kept records after a seek. It was expected to fail | Records would hide its twin's loss |
+| Six more of `RenumberedOffsetsTest`, and one of `ForcedTrimBeforeRecoveryTest` | That error, where "out of range" was required | A consumer that has lost nothing can hold the same number |
+| Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can | A consumer that has lost records meets the same state |
+| The product simulation's `KafkaFollower` | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records | It excused both faults |

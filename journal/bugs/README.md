@@ -30,10 +30,8 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
-| [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
-| [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 
 ## Limits, and other programs' behaviour
 
@@ -71,6 +69,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-old-voter-after-raise-reuses-positions](record-old-voter-after-raise-reuses-positions.md) | After a raise of f from 0, one old disk acknowledged positions a second time |
 | [stress-one-reader-of-compressed-batches-stops-every-node](stress-one-reader-of-compressed-batches-stops-every-node.md) | A filtered reader of well-compressed batches ran every small node out of memory |
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
+| [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
+| [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 | [kafka-late-batch-joins-next-transaction](kafka-late-batch-joins-next-transaction.md) | A delayed batch of an aborted Kafka transaction was committed in place of a confirmed one |
 | [kafka-kafkajs-commits-twice-after-abort](kafka-kafkajs-commits-twice-after-abort.md) | After one abort, kafkajs's transactions held records twice |
 | [kafka-librdkafka-abort-hangs-after-abort](kafka-librdkafka-abort-hangs-after-abort.md) | librdkafka's abort hung for a minute if it followed another |

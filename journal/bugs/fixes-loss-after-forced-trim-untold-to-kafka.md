@@ -4,8 +4,8 @@
 
 **Cause.** Any offset that a kept record had before the [renumbering](../renumbered-offsets.md#earlier-commits) stayed in range, although a commit in the new numbering can be the same number.
 
-**Fix.** An offset that may be a lost record's new offset is out of range. The first fix covered only records that were consecutive in the log: see [the other case](loss-of-scattered-records-after-renumbering-untold.md).
+**Fix.** An offset that may be a lost record's new offset gets an error. The first fix covered only records that were consecutive in the log: see [the other case](loss-of-scattered-records-after-renumbering-untold.md).
 
 **Test.** `RenumberedOffsetsTest.aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss`.
 
-**Cost.** An older commit with such a number gets `OFFSET_OUT_OF_RANGE` although it has lost nothing, and its group is reset as `auto.offset.reset` says.
+**Cost.** An older commit with such a number [gets it too](reused-offset-resets-commit.md), although it has lost nothing.

@@ -71,6 +71,14 @@ public record IndexPlan(
         return lastEnd < skippedTo && skippedTo < countedFrom;
     }
 
+    boolean hasRenumbered() {
+        return generation > 1;
+    }
+
+    boolean hasRenumberedTwice() {
+        return generation > 2;
+    }
+
     IndexPlan inNextGeneration() {
         return new IndexPlan(
                 generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead);

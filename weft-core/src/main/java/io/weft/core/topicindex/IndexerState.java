@@ -57,6 +57,13 @@ final class IndexerState {
         return owned.get(Topics.bucket(id)) ? topics.topic(id) : null;
     }
 
+    /** The buckets that have a topic. */
+    BitSet bucketsInUse() {
+        BitSet used = new BitSet();
+        topics.all().forEach(topic -> used.set(Topics.bucket(topic.id())));
+        return used;
+    }
+
     /** Of the table of topics. */
     long topicsVersion() {
         return topics.version();

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.IndexMessages.Bucket;
-import io.weft.core.topicindex.IndexMessages.Voided;
 import io.weft.core.topicindex.Replays.Found;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
@@ -41,6 +40,7 @@ final class Lookups {
     private final Samples samples;
     private final Replays replays;
     private final Tail tail;
+    private final FormerOffsets formerOffsets;
     private final int recentBatches;
 
     /** Counts at positions that took a search. Floors and idle groups ask for the same ones again and again. */
@@ -66,6 +66,7 @@ final class Lookups {
         this.samples = samples;
         this.replays = replays;
         this.tail = tail;
+        this.formerOffsets = new FormerOffsets(state, samples);
         this.recentBatches = (int) Math.max(1, Math.min(1 << 16, memoryBytes / 2 / RecentBatches.BATCH_BYTES));
         this.remembered = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
     }
@@ -78,8 +79,8 @@ final class Lookups {
         long start = state.start();
         if (topic == null || !topic.name().equals(question.topic())) {
             List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
-            return completedFuture(
-                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false, 0, 0));
+            return completedFuture(new Answer(
+                    -1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false, 0, 0, false));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
@@ -89,7 +90,7 @@ final class Lookups {
                 lookup -> new Search(id, topic, numbering, lookup, deltas, through).run();
         List<CompletableFuture<Place>> places = question.lookups().stream()
                 .map(lookup -> lookup.slots() == null || lookup.partition() < 0
-                        ? withFormerOffset(id, topic, numbering, lookup, search)
+                        ? formerOffsets.find(topic, numbering, lookup, search)
                         : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Steps.<Place>all(places)
@@ -105,48 +106,8 @@ final class Lookups {
                                 found,
                                 false,
                                 first,
-                                state.bucketOf(id).givenUp()));
-    }
-
-    /** A forced trim or a recovery can leave no count at the log's start. But the offset that a place had follows from the newest sample of that time.
-     * Records that were given up make it too high, so no loss passes untold. */
-    private CompletableFuture<Place> withFormerOffset(
-            long id,
-            Topic topic,
-            Numbering numbering,
-            Lookup lookup,
-            Function<Lookup, CompletableFuture<Place>> search) {
-        Voided voided = state.bucketOf(id).voided();
-        int partition = lookup.partition();
-        CompletableFuture<Place> found = search.apply(lookup);
-        if (voided == null || partition < 0 || !lookup.isForPosition() || lookup.equals(Lookup.end(partition))) {
-            return found;
-        }
-        CompletableFuture<Count> sampled = samples.load(voided.link()).thenApply(sample -> {
-            TopicCounts counts = sample.countsOf(id, topic);
-            return counts == null ? Count.NONE : counts.ofPartition(partition);
-        });
-        return Steps.all(List.of(found, search.apply(Lookup.atPosition(partition, voided.position()))))
-                .thenCombine(sampled, (places, then) -> {
-                    Place place = places.get(0);
-                    long base = Math.max(topic.base(), numbering.baseAt(place.lastEnd() - 1));
-                    long uncounted = place.lastEnd() > voided.position()
-                            ? state.bucketOf(id).givenUp()
-                            : 0;
-                    long between = places.get(1).messages() - place.messages() - uncounted;
-                    long range = rangeTouching(numbering, place.lastEnd());
-                    boolean isKnown = range >= 0
-                            && range == rangeTouching(numbering, voided.position())
-                            && Math.min(place.position(), voided.position()) >= base
-                            && places.get(1).position() >= voided.position();
-                    return isKnown
-                            ? place.formerly(base + (then.lastEnd() > base ? then.sinceBase() : 0) - between)
-                            : place;
-                });
-    }
-
-    private static long rangeTouching(Numbering numbering, long position) {
-        return Math.max(numbering.startOfRange(position - 1), numbering.startOfRange(position));
+                                state.bucketOf(id).givenUp(),
+                                plan.hasRenumberedTwice()));
     }
 
     /** It is 0 unless every message of the name has been counted. */

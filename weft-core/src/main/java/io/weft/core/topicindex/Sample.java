@@ -18,16 +18,21 @@ import org.jspecify.annotations.Nullable;
  * The counts of one bucket's topics below a position, from the beginning of each. It never changes. It links to the sample before
  * it and to ever older ones, one for each power of two, so any earlier sample is a few steps away.
  *
- * <p>It is stored as a version byte, the links in the wire encoding, and then each topic's id and {@link TopicCounts}.
+ * <p>It is stored as a version byte, the links and in version 3 the shortfalls in the wire encoding, and then each topic's id and {@link TopicCounts}.
  *
  * @param earlier the nearest first
  * @param topics by id
+ * @param shortfalls only one at the log's start can have them, from format 7 on
  */
-record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
-    static final Sample EMPTY = new Sample(List.of(), Collections.emptySortedMap());
+record Sample(
+        List<Link> earlier,
+        SortedMap<Long, TopicCounts> topics,
+        @Nullable Shortfalls shortfalls) {
+    static final Sample EMPTY = new Sample(List.of(), Collections.emptySortedMap(), null);
 
     private static final int VERSION_IN_FORMAT_4 = 1;
     private static final int VERSION = 2;
+    private static final int VERSION_WITH_SHORTFALLS = 3;
     private static final int LINK_BYTES = 64;
 
     /**
@@ -61,12 +66,16 @@ record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
 
     long memoryBytes() {
         return (earlier.size() + 1L) * LINK_BYTES
+                + (shortfalls == null ? 0 : shortfalls.memoryBytes())
                 + topics.values().stream().mapToLong(TopicCounts::memoryBytes).sum();
     }
 
     ByteBuf encode() {
-        ByteBuf out = Unpooled.buffer().writeByte(VERSION);
+        ByteBuf out = Unpooled.buffer().writeByte(shortfalls == null ? VERSION : VERSION_WITH_SHORTFALLS);
         Wire.write(out, Links.class, new Links(earlier));
+        if (shortfalls != null) {
+            Wire.write(out, Shortfalls.class, shortfalls);
+        }
         topics.forEach((id, counts) -> counts.write(out.writeLong(id)));
         return out;
     }
@@ -74,12 +83,14 @@ record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
     static Sample decode(ByteBuf in) {
         int version = in.readByte();
         MalformedException.require(
-                version == VERSION || version == VERSION_IN_FORMAT_4, "unknown version of a sample of the topic index");
+                version >= VERSION_IN_FORMAT_4 && version <= VERSION_WITH_SHORTFALLS,
+                "unknown version of a sample of the topic index");
         List<Link> earlier = Wire.read(in, Links.class).links;
+        Shortfalls shortfalls = version == VERSION_WITH_SHORTFALLS ? Wire.read(in, Shortfalls.class) : null;
         SortedMap<Long, TopicCounts> topics = new TreeMap<>();
         while (in.isReadable()) {
             topics.put(in.readLong(), TopicCounts.read(in, version));
         }
-        return new Sample(earlier, topics);
+        return new Sample(earlier, topics, shortfalls);
     }
 }

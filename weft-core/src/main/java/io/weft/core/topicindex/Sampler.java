@@ -1,5 +1,7 @@
 package io.weft.core.topicindex;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.Cluster;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,6 +47,7 @@ final class Sampler {
     private final IndexerState state;
     private final Samples samples;
     private final Replays replays;
+    private final FormerOffsets formerOffsets;
     private final SegmentWriter writer;
     private final Counter storedBytes;
     private final long stepBytes;
@@ -62,6 +66,7 @@ final class Sampler {
         this.state = state;
         this.samples = samples;
         this.replays = replays;
+        this.formerOffsets = new FormerOffsets(state, samples);
         this.stepBytes = stepBytes;
         this.storedBytes = host.metrics().counter("weft.indexer.stored.bytes");
         this.writer = new SegmentWriter(
@@ -102,13 +107,20 @@ final class Sampler {
     CompletableFuture<?> prepareTrim(IndexPlan plan) {
         long start = state.start();
         long keptUntil = state.counted().max().orElseThrow();
+        boolean keepsShortfalls = plan.hasRenumbered() && cluster.view().hasFormat(7);
+        BitSet inUse = keepsShortfalls ? state.bucketsInUse() : new BitSet();
         Predicate<Bucket> mayChange = bucket -> bucket.last() != null
+                || (inUse.get(bucket.number()) && FormerOffsets.passesVoided(bucket, plan.trimPoint()))
                 || (bucket.first() != null && bucket.first().position() < plan.trimPoint());
         return inSteps(
                 mayChange,
                 bucket -> topicsAt(bucket, start, plan.trimPoint())
-                        .thenApply(
-                                topics -> new Unstored(bucket.number(), new Sample(List.of(), topics), 0, keptUntil)),
+                        .thenCombine(
+                                keepsShortfalls
+                                        ? formerOffsets.atTrimPoint(bucket, plan, at -> topicsAt(bucket, start, at))
+                                        : completedFuture(Optional.<Shortfalls>empty()),
+                                (topics, shortfalls) -> new Sample(List.of(), topics, shortfalls.orElse(null)))
+                        .thenApply(sample -> new Unstored(bucket.number(), sample, 0, keptUntil)),
                 (buckets, stored) -> commit(
                         new RecordTrimPoint(plan.generation(), start, plan.trimNumber(), buckets, stored), stored));
     }
@@ -171,7 +183,7 @@ final class Sampler {
             SortedMap<Long, TopicCounts> topics = ofPresentTopics(before.topics());
             ofPresentTopics(delta.topicsOf(bucket.number()))
                     .forEach((id, added) -> topics.put(id, added.after(topics.get(id), numberingOf(id))));
-            Sample next = new Sample(last == null ? List.of() : before.linksOfNext(last, state.start()), topics);
+            Sample next = new Sample(last == null ? List.of() : before.linksOfNext(last, state.start()), topics, null);
             return new Unstored(bucket.number(), next, last == null ? 0 : last.number() + 1, delta.to());
         });
     }

@@ -10,6 +10,7 @@ import io.weft.kafka.fetch.Bookmarks.Bookmark;
 import io.weft.kafka.fetch.PartitionResponse.Wanted;
 import io.weft.kafka.offset.PartitionExtent;
 import io.weft.kafka.offset.PartitionExtents.Query;
+import io.weft.kafka.offset.Standing;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
@@ -33,8 +34,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One fetch. It asks the index what its partitions hold, and reads those records, counting their offsets. If they are too few it
@@ -42,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     static final int MAX_FETCH_BYTES = 16 << 20;
-    private static final Logger LOG = LoggerFactory.getLogger(Fetch.class);
     private static final int MAX_WAIT_MS = 30_000;
 
     /** What is in the log already is worth waiting for, however impatient the client is. */
@@ -179,7 +177,9 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
 
     @Override
     public void onFailed(PartitionResponse partition, Errors error) {
-        refuse(partition.response, error);
+        boolean isLoss = error == Errors.OFFSET_OUT_OF_RANGE;
+        boolean isSure = partition.extent.standingOf(partition.nextOffset()) == Standing.LOST;
+        refuse(partition.response, isLoss && !isSure ? Standing.UNSURE.error() : error);
     }
 
     /** At first it does not wait for starts that only the archive knows, so that the tail is served without that. */
@@ -201,10 +201,8 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 long offset = admitted.get(i).request().fetchOffset();
                 PartitionExtent extent = extents.get(i);
                 if (mark != null
-                        && (!mark.scheme().equals(extent.scheme())
-                                || extent.hasLostFrom(offset)
-                                || extent.isInDoubt(offset))) {
-                    bookmarks.replace(Map.of());
+                        && (!mark.scheme().equals(extent.scheme()) || extent.standingOf(offset) != Standing.KEPT)) {
+                    bookmarks.outdate();
                     return locate(needsStarts);
                 } else if (!needsStarts && needsStart(admitted.get(i), extent)) {
                     return locate(true);
@@ -259,27 +257,18 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         Bookmark mark = bookmark(wanted);
         setBounds(wanted.response(), extent, extent.latest());
         context.cache().dropBelow(extent.logStart());
-        if (extent.keepsBeforeLoss(offset)) {
-            partitions.add(new PartitionResponse(
-                    principal,
-                    wanted,
-                    extent,
-                    extent.found().position(),
-                    extent.found().offset(),
-                    room));
-        } else if (extent.hasLostFrom(offset) || offset > extent.highest()) {
-            refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
+        Standing standing = offset > extent.highest() ? Standing.LOST : extent.standingOfFound(offset);
+        Place from = extent.placeOfFound(offset);
+        if (standing == Standing.LOST
+                || (standing == Standing.UNSURE
+                        && !bookmarks.hasReached(wanted.name(), offset, room.leaderEpoch, from))) {
+            refuse(wanted.response(), standing.error());
         } else if (mark != null && mark.position() >= extent.start().position()) {
             PartitionResponse resumed =
                     new PartitionResponse(principal, wanted, extent, mark.position(), mark.counted(), room);
             resumed.gapFrom = mark.gapFrom();
             partitions.add(resumed);
         } else {
-            if (extent.isInDoubt(offset)) {
-                LOG.warn("A Kafka consumer of {} goes on, but no count tells if it has lost records", wanted.name());
-            }
-            // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
-            Place from = extent.from(offset);
             partitions.add(new PartitionResponse(principal, wanted, extent, from.position(), from.offset(), room));
         }
     }
@@ -416,6 +405,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             PartitionExtent extent = later.getOrDefault(partition, partition.extent);
             if (!sameHistory || !extent.scheme().equals(partition.extent.scheme()) || !agrees(partition, extent)) {
                 refuse(partition.response, Errors.NOT_LEADER_OR_FOLLOWER);
+                bookmarks.copy(partition.name, marks);
                 continue;
             }
             // A client knows that it is at a partition's end when its offset is the watermark.

@@ -23,12 +23,19 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers one connection's fetches, one at a time, on its loop. There are no fetch sessions, which the protocol lets a broker decline. */
 public final class FetchHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
+    private static final String STOPPED =
+            "A Kafka consumer of {}-{} gets CORRUPT_MESSAGE until it seeks. Either its next record cannot be read,"
+                    + " or its offset is below the earliest, {}, and a recovery or a forced trim has left it open whether it has lost any";
     private static final int ASKED_BYTES = 1024;
     private static final int FEW_PARTITIONS = 16;
 
@@ -47,6 +54,7 @@ public final class FetchHandler {
     private int quickBytes = LEAST_QUICK_BYTES;
 
     private boolean closed;
+    private boolean hasWarned;
 
     /** When the client first named an epoch above {@code aheadOf}. */
     private long aheadSinceNs;
@@ -149,12 +157,27 @@ public final class FetchHandler {
             fetch.cutShort();
         }
         Loop.Timer looks = isWide ? context.loop().every(Times.FAST_TICK_NS, () -> makeWay(fetch)) : () -> {};
-        return fetch.run().thenApply(done -> encode.apply(response)).whenComplete((encoded, thrown) -> {
-            looks.cancel();
-            current = null;
-            fetch.release();
-            forLarge.onFetched();
-        });
+        return fetch.run()
+                .thenRun(() -> warnOnce(response))
+                .thenApply(done -> encode.apply(response))
+                .whenComplete((encoded, thrown) -> {
+                    looks.cancel();
+                    current = null;
+                    fetch.release();
+                    forLarge.onFetched();
+                });
+    }
+
+    /** The protocol has no field for the cause, and a client may ask again without a pause. */
+    private void warnOnce(FetchResponseData response) {
+        for (FetchableTopicResponse topic : response.responses()) {
+            for (PartitionData partition : topic.partitions()) {
+                if (!hasWarned && partition.errorCode() == Errors.CORRUPT_MESSAGE.code()) {
+                    hasWarned = true;
+                    LOG.warn(STOPPED, topic.topic(), partition.partitionIndex(), partition.logStartOffset());
+                }
+            }
+        }
     }
 
     private void makeWay(Fetch fetch) {

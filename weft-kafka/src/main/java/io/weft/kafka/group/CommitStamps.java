@@ -35,8 +35,12 @@ final class CommitStamps {
         if (stored == null || rebased == null) {
             return false;
         }
-        Matcher stamp = STAMP.matcher(stored.note());
-        long base = Math.max(rebased.first(), stamp.lookingAt() ? Long.parseLong(stamp.group(1)) : 0);
+        long base = baseOf(stored, rebased);
         return base < rebased.latest() && stored.offset() >= base;
+    }
+
+    static long baseOf(Offset stored, Rebased rebased) {
+        Matcher stamp = STAMP.matcher(stored.note());
+        return Math.max(rebased.first(), stamp.lookingAt() ? Long.parseLong(stamp.group(1)) : 0);
     }
 }

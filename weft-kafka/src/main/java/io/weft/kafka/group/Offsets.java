@@ -18,6 +18,7 @@ import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.Rebased;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -199,10 +200,11 @@ public final class Offsets {
     /** A commit whose number a lost record has taken becomes the earliest offset, so that its group repeats records and skips none. */
     private CompletableFuture<Map<String, Offset>> renumbered(Caller caller, Map<String, Offset> stored) {
         return topics.refresh().thenCompose(fresh -> {
+            Rebased rebased = topics.rebased();
             List<TopicPartition> outdated = stored(caller, stored).stream()
                     .flatMap(topic ->
                             topic.partitionIndexes().stream().map(index -> new TopicPartition(topic.name(), index)))
-                    .filter(partition -> CommitStamps.isOutdated(stored.get(name(partition)), topics.rebased())
+                    .filter(partition -> CommitStamps.isOutdated(stored.get(name(partition)), rebased)
                             && topics.check(caller.principal(), Right.READ, partition.topic(), partition.partition())
                                     == Errors.NONE)
                     .toList();
@@ -214,11 +216,16 @@ public final class Offsets {
                 offsets.replaceAll((name, offset) -> CommitStamps.withoutStamp(offset));
                 for (int i = 0; i < found.size(); i++) {
                     PartitionExtent extent = found.get(i);
-                    offsets.computeIfPresent(
-                            name(outdated.get(i)),
-                            (name, old) -> extent.isTakenByLostRecord(old.offset())
-                                    ? new Offset(extent.earliest(), old.note())
-                                    : old);
+                    String name = name(outdated.get(i));
+                    Offset old = Objects.requireNonNull(stored.get(name));
+                    long base = CommitStamps.baseOf(old, Objects.requireNonNull(rebased));
+                    if (extent.isSureOnlyAsEarlier(old.offset(), base)) {
+                        offsets.put(
+                                name,
+                                new Offset(
+                                        extent.earliest(),
+                                        CommitStamps.withoutStamp(old).note()));
+                    }
                 }
                 return offsets;
             });

@@ -5,7 +5,6 @@ import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param end how far it is known
  * @param found the answer to the query's lookup, or else the start
  * @param ofFiles what to apply to the offsets in the archive's files
- * @param former the offsets that would be in range if a recovery or a forced trim had not renumbered its records
- * @param renumberedFrom no consumer has been given a lower offset that is the position of a lost record, or follows one
+ * @param beforeStart the last record that it has lost
+ * @param beforeFound the same below {@code found}, if that lies in the files from before a forced trim's loss
  * @param isEndCounted otherwise the index has lost the count, and the last record may have a lower offset than the end says
  */
 public record PartitionExtent(
@@ -29,31 +28,23 @@ public record PartitionExtent(
         Place end,
         Place found,
         Numbering ofFiles,
-        Former former,
-        long renumberedFrom,
+        LastLoss beforeStart,
+        @Nullable LastLoss beforeFound,
         boolean isEndCounted) {
     /** Stands for an offset that the index cannot tell, as during an upgrade. */
     public static final long UNKNOWN = -1;
 
     static final Numbering BY_POSITION = new Numbering(new long[] {0, Long.MAX_VALUE});
 
-    /**
-     * A consumer whose offset is from before a renumbering has lost a record if that is below {@code least}, and none if it is {@code most}
-     * or above. The counts that would tell of those between are gone. No such offset is above {@code latest}.
-     */
-    public record Former(long least, long most, long latest) {
-        static final Former NONE = new Former(0, 0, -1);
-    }
-
     /** Two extents with equal schemes put every record into the same partition, at the same offset. */
     public record Scheme(long created, int partitions, Numbering numbering) {}
 
     PartitionExtent(@Nullable Topic topic, Numbering numbering, long logStart, Place start, Place end, Place found) {
-        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Former.NONE, 0, true);
+        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, LastLoss.ofOneOffset(start), null, true);
     }
 
     static PartitionExtent counted(Topic topic, int partition, Answer answer, Place start, Place end, Place found) {
-        Former former = former(topic, answer, start, end.messages() - start.messages());
+        boolean isBeforeLoss = found.position() != Place.BOUND && found.position() < start.position();
         return new PartitionExtent(
                 topic,
                 answer.numbering(),
@@ -62,39 +53,9 @@ public record PartitionExtent(
                 end,
                 found,
                 answer.numberingOfFiles(),
-                former,
-                renumberedFrom(topic, partition, answer, start),
+                LastLoss.before(start, end, topic, partition, answer),
+                isBeforeLoss ? LastLoss.before(found, end, topic, partition, answer) : null,
                 end.lastEnd() != answer.countedFrom());
-    }
-
-    private static long renumberedFrom(Topic topic, int partition, Answer answer, Place start) {
-        long from = answer.numbering().startOfRange(start.lastEnd() - 1);
-        return from < 0
-                ? start.offsetAfterLast()
-                : LongStream.of(topic.firstCreated(), answer.firstMessage(), topic.floorWhenRenumbered(partition, from))
-                        .reduce(from, Math::max);
-    }
-
-    private static Former former(Topic topic, Answer answer, Place start, long kept) {
-        long lastLost = start.lastEnd() - 1;
-        long range = answer.numbering().startOfRange(lastLost);
-        // Where nothing was counted, the worst is assumed of the last lost record.
-        boolean isAssumed = start.lastEnd() == answer.countedFrom() && start.offsetAfterLast() == start.lastEnd();
-        // Before release 0.4, offsets were positions from the first.
-        boolean wasByPosition =
-                range == 0 && topic.firstCreated() == 0 && topic.base() > 0 && topic.renumbered() == null;
-        if (start.formerOffset() == 0 && (wasByPosition || (range < 0 && !isAssumed))) {
-            return Former.NONE;
-        }
-        long base = Math.max(topic.base(), answer.numbering().baseAt(lastLost));
-        long afterBase = lastLost >= answer.countedFrom() ? Math.min(lastLost, base) + 1 : 0;
-        long least = Math.max(start.messages(), Math.max(afterBase, topic.forgottenEnd()));
-        if (start.formerOffset() == 0 && (base > 0 || topic.firstCreated() < answer.countedFrom())) {
-            return new Former(least, start.offsetAfterLast(), start.offsetAfterLast());
-        }
-        // Before a topic's first range, its offsets counted its records, and any that have been given up since.
-        long most = start.formerOffset() == 0 ? start.messages() + answer.givenUp() : Math.max(0, start.formerOffset());
-        return new Former(Math.min(most, Math.max(least, most - answer.givenUp())), most, most + kept);
     }
 
     /** One whose offsets are positions, and of which nothing else is known. */
@@ -122,45 +83,31 @@ public record PartitionExtent(
     public long earliest() {
         return start.position() == Place.BOUND
                 ? UNKNOWN
-                : Math.max(start.mostOffset(), Math.min(renumberedFrom, latest()));
+                : Math.max(start.mostOffset(), Math.min(beforeStart.lowestPosition(), latest()));
     }
 
-    /**
-     * Whether it has lost a record at or after an offset. One that a kept record had before it was renumbered is excused, unless a
-     * consumer may have been given the same number since. So is one that is {@link #isInDoubt in doubt}.
-     */
-    public boolean hasLostFrom(long offset) {
-        boolean isExcused = wasKeptRecords(offset) && offset < renumberedFrom;
-        return offset < start.offsetAfterLast() && !isExcused && !isInDoubt(offset);
+    /** Whether a consumer at an offset has lost a record below the start. */
+    public Standing standingOf(long offset) {
+        return beforeStart.standingOf(offset);
     }
 
-    /** Whether an offset from before the renumbering has lost nothing, but would be taken for a lost record's new one. */
-    public boolean isTakenByLostRecord(long earlierOffset) {
-        return wasKeptRecords(earlierOffset) && hasLostFrom(earlierOffset);
+    /** The same for the offset that was looked up, which may lead to files from before that loss. Then only earlier losses count. */
+    public Standing standingOfFound(long offset) {
+        return beforeFound != null && leadsBelowStart(offset) ? beforeFound.standingOf(offset) : standingOf(offset);
     }
 
-    private boolean wasKeptRecords(long offset) {
-        return offset >= former.most && offset <= former.latest;
+    /** From where to read for the offset that was looked up. Where offsets are positions, it is its own place, and elsewhere never beyond that. */
+    public Place placeOfFound(long offset) {
+        return leadsBelowStart(offset) ? found : from(offset);
     }
 
-    /**
-     * Whether the counts are gone that would tell if an offset has lost a record. It then goes on at the first kept one, since "out of
-     * range" sends a consumer to the end by default.
-     */
-    public boolean isInDoubt(long offset) {
-        long least = Math.max(former.least, isFoundBeforeLoss() ? found.formerOffset() : 0);
-        return offset >= least && offset < Math.min(former.most, start.offsetAfterLast());
+    /** Whether an offset from before a renumbering has lost nothing, though a fetch could not tell. It counts from {@code base}. */
+    public boolean isSureOnlyAsEarlier(long offset, long base) {
+        return standingOf(offset) == Standing.UNSURE && beforeStart.isPassedByFirst(offset, base);
     }
 
-    /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is known to be lost. */
-    public boolean keepsBeforeLoss(long offset) {
-        return isFoundBeforeLoss()
-                && (found.offsetAfterLast() <= offset || isInDoubt(offset))
-                && offset <= found.offset();
-    }
-
-    private boolean isFoundBeforeLoss() {
-        return found.position() != Place.BOUND && found.position() < start.position();
+    private boolean leadsBelowStart(long offset) {
+        return beforeFound != null && offset <= found.offset() && standingOf(offset) != Standing.KEPT;
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */

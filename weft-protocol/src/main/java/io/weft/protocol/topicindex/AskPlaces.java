@@ -49,6 +49,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      * @param numbersFiles whether the numbering overrides the offsets in the archive's files. It does once every node applies it
      * @param firstMessage no topic of this name has had a message below this position
      * @param givenUp the counts lack at most so many messages that had offsets, since recoveries have given them up
+     * @param mayLackBase whether a range may have covered the end of an earlier one, from which offsets have counted
      */
     @Sized
     public record Answer(
@@ -61,7 +62,8 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
             List<Place> places,
             @Added boolean numbersFiles,
             @Added long firstMessage,
-            @Added long givenUp) {
+            @Added long givenUp,
+            @Added boolean mayLackBase) {
         public Answer with(long newStart, long newKeptFrom, List<Place> newPlaces) {
             return new Answer(
                     topicVersion,
@@ -73,7 +75,8 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
                     newPlaces,
                     numbersFiles,
                     firstMessage,
-                    givenUp);
+                    givenUp,
+                    mayLackBase);
         }
 
         public Answer numberingFiles(boolean does) {
@@ -87,7 +90,8 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
                     places,
                     does,
                     firstMessage,
-                    givenUp);
+                    givenUp,
+                    mayLackBase);
         }
 
         /** What to apply to offsets from files. */

@@ -1,6 +1,7 @@
 package io.weft.testing.kafka;
 
 import static java.time.Duration.ofSeconds;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A consumer that has lost nothing goes on from its offset after a forced trim or a recovery. */
+/** A consumer that has lost nothing goes on from its offset after a forced trim or a recovery. If that cannot be known, it is stopped. */
 class CaughtUpOffsetsTest extends OnRenumberedLog {
     @Test
     void aRecoveryThatLosesNoMessageChangesNoOffset() {
@@ -40,16 +39,13 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         assertThat(fetch(112).records()).startsWith(inLog.get(12));
     }
 
-    /** After the lower trim, its offset is also one that a lost record has had since. */
-    @ParameterizedTest
-    @ValueSource(longs = {220, 50})
-    void itsOffsetOutlastsALaterTrimOfWhatItHasRead(long forcedTo) {
+    @Test
+    void itsOffsetOutlastsLaterTrimsOfWhatItHasRead() {
         publishAmongOthers();
-        cluster.await(log.weft.admin().forceTrim(forcedTo));
-        log.publish("other", 10);
-        log.trimAll();
-        listener.expectGaps();
+        cluster.await(log.weft.admin().forceTrim(220));
+        trimTwiceAndRestart();
 
+        assertThat(fetch(99).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(fetch(100).error()).isEqualTo(Errors.NONE);
         log.publish("t", 5);
         assertThat(consume(100))
@@ -61,20 +57,61 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    void andAForcedTrimWhileNoSampleCanBeStored() {
-        publishAmongOthers();
-        BROKERS.forEach(id -> cluster.machine(id).kill());
-        cluster.await(log.weft.admin().forceTrim(220));
-        BROKERS.forEach(cluster::start);
-        cluster.awaitHealthy();
+    void soDoesThatOfAnEmptyTopic() {
+        start();
+        create(Map.of());
+        log.publish("other", 200);
+        cluster.await(log.weft.admin().forceTrim(100));
+        trimTwiceAndRestart();
+        log.publish("t", 5);
 
-        assertThat(consume(100))
-                .extracting(Seen::position)
-                .isEqualTo(positions().subList(20, 100));
+        assertThat(consume(0)).extracting(Seen::position).isEqualTo(positions());
     }
 
     @Test
-    void andARecoveryAfterWhichNoNodeKnowsTheCounts() {
+    void andItsCommitIfALostRecordMayHaveTakenTheNumber() {
+        publishAmongOthers();
+        commit(PARTITION, 100);
+        cluster.await(log.weft.admin().forceTrim(50));
+        trimTwiceAndRestart();
+        log.publish("t", 5);
+
+        assertThat(consume(cluster.await(listener.committed("g", PARTITION))))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(100, 105));
+        assertStopsUntilItSeeks(100, 100);
+    }
+
+    @Test
+    void afterAForcedTrimWithNoSampleOnlyItsConnectionKnowsThatItHasLostNothing() {
+        publishAmongOthers();
+        SimFetching.Connection caughtUp = listener.connect();
+        SimFetching.Connection behind = listener.connect();
+        assertThat(fetch(caughtUp, 0, 1 << 20).next()).isEqualTo(100);
+        assertThat(fetch(behind, 0, 1).next()).isEqualTo(1);
+        forceTrimWithNoSample(220);
+
+        assertThat(fetch(caughtUp, 100, 1 << 20).records())
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(20, 100));
+        assertThat(fetch(behind, 1, 1 << 20).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
+        assertStopsUntilItSeeks(100, 20);
+    }
+
+    @Test
+    void aTrimThatOvertakesItWhileItRepeatsRecordsDoesNotSendItToTheEnd() {
+        publishAmongOthers();
+        cluster.await(log.weft.admin().forceTrim(220));
+        log.publish("t", 5);
+        long repeating = fetch(listener.connect(), 100, 1).next();
+        assertThat(repeating).isEqualTo(221);
+        cluster.await(log.weft.admin().trim(250));
+
+        assertStopsUntilItSeeks(repeating, 50);
+    }
+
+    @Test
+    void itIsStoppedAfterARecoveryAfterWhichNoNodeKnowsTheCounts() {
         publishAmongOthers();
         log.trimAll();
         log.publish("other", 10);
@@ -84,9 +121,7 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         recover();
         log.publish("t", 5);
 
-        assertThat(consume(100))
-                .extracting(Seen::position)
-                .isEqualTo(positions().subList(100, 105));
+        assertStopsUntilItSeeks(100, 100);
     }
 
     @Test
@@ -106,7 +141,8 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
 
         cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
 
-        assertThat(fetch(30).records())
+        assertThat(fetch(30).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
+        assertThat(fetch(offsetAt(EARLIEST_TIMESTAMP)).records())
                 .extracting(Seen::position)
                 .startsWith(positions().get(30));
     }
@@ -121,10 +157,7 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         cluster.await(listener.deleteRecords(PARTITION, 5));
         log.publish("t", 10);
         log.publish("other", 10);
-        BROKERS.forEach(id -> cluster.machine(id).kill());
-        cluster.await(log.weft.admin().forceTrim(315));
-        BROKERS.forEach(cluster::start);
-        cluster.awaitHealthy();
+        forceTrimWithNoSample(315);
         listener.expectGaps();
 
         SimFetching.Connection connection = listener.connect();
@@ -147,6 +180,29 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         create(Map.of());
         log.publish("other", 200);
         log.publish("t", 100);
+    }
+
+    private void trimTwiceAndRestart() {
+        for (int i = 0; i < 2; i++) {
+            log.publish("other", 10);
+            log.trimAll();
+        }
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        listener = new SimFetching(cluster, 1).expectGaps();
+    }
+
+    private void forceTrimWithNoSample(long position) {
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.await(log.weft.admin().forceTrim(position));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    private Fetched fetch(SimFetching.Connection connection, long offset, int bytes) {
+        return cluster.await(connection.fetch(Map.of(PARTITION, offset), bytes, 100))
+                .get(0);
     }
 
     /** They forget only that a topic was created. */

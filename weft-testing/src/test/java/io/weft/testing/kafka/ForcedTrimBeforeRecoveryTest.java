@@ -34,7 +34,7 @@ class ForcedTrimBeforeRecoveryTest extends OnRenumberedLog {
 
         loseTheCountsOfAnotherTopic();
 
-        assertThat(fetch(10).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(10).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
         assertThat(offsetAt(LATEST_TIMESTAMP)).isGreaterThanOrEqualTo(latest);
         assertThat(fetch(latest).error()).as("one that went on since").isEqualTo(Errors.NONE);
     }

@@ -1,6 +1,8 @@
 package io.weft.testing.kafka;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -41,6 +44,26 @@ class KafkaStampedCommitsTest extends OnThreeListeners {
             assertThat(committed("after", partition))
                     .returns(from + 70, OffsetAndMetadata::offset)
                     .returns("why", OffsetAndMetadata::metadata);
+        }
+    }
+
+    @Test
+    void aConsumerWithTheDefaultResetStaysAtANumberThatTwoRecordsHaveHad() throws Exception {
+        TopicPartition partition = cluster.create("reused", 1).get(0);
+        long from = cluster.weft.log().bounds().end();
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            IntStream.range(0, 130).forEach(i -> publisher.publish(i < 30 ? "other" : "reused", new byte[1]));
+        }
+        cluster.weft.admin().forceTrim(from + 10).join();
+        cluster.weft.admin().trim(from + 90).join();
+
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("auto.offset.reset=latest")) {
+            consumer.assign(Set.of(partition));
+            consumer.seek(partition, from + 70);
+            assertThatThrownBy(() -> consumer.poll(ofSeconds(30))).hasMessageContaining("corrupt message");
+            assertThat(consumer.position(partition)).isEqualTo(from + 70);
+            consumer.seekToBeginning(Set.of(partition));
+            assertThat(consumer.poll(ofSeconds(30))).first().returns(from + 90, ConsumerRecord::offset);
         }
     }
 

@@ -16,7 +16,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is known of offsets that lie below the first position on the brokers' disks. */
 class OffsetsBelowTheDisksTest {
@@ -46,18 +45,9 @@ class OffsetsBelowTheDisksTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void afterARecoveryAConsumerIsToldOfATrimIfACountIsLeftAndElseGoesOnAtTheStart(boolean indexersForgetToo) {
-        SimFetching.Fetched fetched = fetchTrimmedAfterARecovery(indexersForgetToo);
-        assertThat(fetched.error()).isEqualTo(indexersForgetToo ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(fetched.next()).isEqualTo(indexersForgetToo ? fetched.earliest() : 20);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/model-recovery-hides-trim-from-kafka.md",
-            withExceptions = AssertionError.class)
-    void itIsToldEvenIfNoCountIsLeft() {
-        assertThat(fetchTrimmedAfterARecovery(true).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    void afterARecoveryAConsumerIsToldOfATrimEvenIfNoCountIsLeft(boolean indexersForgetToo) {
+        assertThat(fetchTrimmedAfterARecovery(indexersForgetToo).error())
+                .isEqualTo(indexersForgetToo ? Errors.CORRUPT_MESSAGE : Errors.OFFSET_OUT_OF_RANGE);
     }
 
     private static SimFetching.Fetched fetchTrimmedAfterARecovery(boolean indexersForgetToo) {

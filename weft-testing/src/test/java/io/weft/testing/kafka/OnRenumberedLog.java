@@ -1,6 +1,7 @@
 package io.weft.testing.kafka;
 
 import static java.time.Duration.ofSeconds;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +81,14 @@ abstract class OnRenumberedLog {
             next = fetched.next();
         }
         return all;
+    }
+
+    /** It gets an error that resets no client, and after a seek to the start all records from one on. */
+    void assertStopsUntilItSeeks(long offset, int firstKept) {
+        assertThat(fetch(offset).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
+        assertThat(consume(offsetAt(EARLIEST_TIMESTAMP)))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(firstKept, positions().size()));
     }
 
     Fetched fetch(long offset) {

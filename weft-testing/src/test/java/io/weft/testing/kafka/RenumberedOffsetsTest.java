@@ -93,7 +93,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
     void aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss() {
         archiveAfterOthers(COPIED_SOON);
 
-        assertThat(resumeAfterRenumberingAndLoss(40, 60).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(resumeAfterRenumberingAndLoss(40, 60).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
     }
 
     @Test
@@ -106,7 +106,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         log.publish("t", 80);
         log.world.run(ofSeconds(15));
 
-        assertThat(resumeAfterRenumberingAndLoss(15, 30).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(resumeAfterRenumberingAndLoss(15, 30).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
     }
 
     @Test
@@ -128,7 +128,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         cluster.await(listener.deleteRecords(PARTITION, positions().get(10)));
         log.trimAll();
 
-        assertThat(fetch(earliest).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(earliest).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
         assertThat(consume(12)).as("from an older commit").hasSize(90);
     }
 
@@ -152,7 +152,8 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         listener = new SimFetching(cluster, 1);
 
         assertThat(consume(40)).extracting(Seen::position).isEqualTo(positions().subList(40, 100));
-        assertThat(List.of(fetch(39), fetch(225))).allMatch(lost -> lost.error() == Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(39).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertStopsUntilItSeeks(225, 40);
     }
 
     @Test
@@ -196,7 +197,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         cluster.await(log.weft.admin().forceTrim(20));
         log.trimAll();
 
-        assertThat(fetch(positions().get(15)).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(positions().get(15)).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
     }
 
     @Test
@@ -260,7 +261,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    void afterARecoveryThatGivesUpItsRecordsAnOlderCommitIsToldOfASureLossAndElseSkipsNothing() throws IOException {
+    void afterARecoveryThatGivesUpItsRecordsAnOlderCommitIsToldOfALoss() throws IOException {
         start();
         create(Map.of());
         DamagedArchive damaged = new DamagedArchive(log);
@@ -275,7 +276,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
 
         assertThat(fetch(9).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(consume(20)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
+        assertStopsUntilItSeeks(20, 30);
         assertThat(consume(30)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
     }
 
@@ -324,7 +325,8 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
         assertThat(consume(10))
                 .extracting(Seen::position)
                 .containsAll(positions().subList(10, 30));
-        assertThat(List.of(fetch(4), fetch(earliest - 1))).allMatch(lost -> lost.error() == Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(4).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertStopsUntilItSeeks(earliest - 1, 5);
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.weft.testing.kafka.SimFetching.Seen;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A renumbering gives a record the offset that a later one had. Then the earlier record is deleted, and the later one kept. */
 class ReusedOffsetsTest extends OnRenumberedLog {
@@ -49,10 +48,7 @@ class ReusedOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/reused-offset-resets-commit.md", withExceptions = AssertionError.class)
     void norDoesAConsumerThatHasNotCommitted() {
-        assertThat(consume(before.get(COMMITTED).offset()))
-                .extracting(Seen::position)
-                .containsAll(positions().subList(COMMITTED, 100));
+        assertStopsUntilItSeeks(before.get(COMMITTED).offset(), FIRST_KEPT);
     }
 }

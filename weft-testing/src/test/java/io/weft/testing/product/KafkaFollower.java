@@ -17,7 +17,10 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Consumes one partition as Kafka's clients do with {@code auto.offset.reset=earliest}, and resumes from its group's commit at any listener. */
+/**
+ * Consumes one partition as Kafka's clients do with {@code auto.offset.reset=earliest}, and resumes from its group's commit at any listener.
+ * It seeks to the start too if it is stopped among renumbered records.
+ */
 final class KafkaFollower extends Follower {
     private final TopicPartition partition;
     private final OffsetBook book;
@@ -97,20 +100,20 @@ final class KafkaFollower extends Follower {
 
     private void onFetched(Fetched fetched, int asked) {
         lastError = fetched.error();
-        if (lastError == Errors.OFFSET_OUT_OF_RANGE) {
+        boolean isStopped = lastError == Errors.CORRUPT_MESSAGE
+                && fetched.from() < fetched.earliest()
+                && book.mayBeRenumbered(fetched.earliest());
+        if (isStopped || lastError == Errors.OFFSET_OUT_OF_RANGE) {
             boolean isRenumbered = !book.isCurrent(numbering);
+            Claim claim = isStopped ? Claim.NOTHING : isRenumbered ? Claim.LOSS : Claim.NEW_LOSS;
             reset(() -> {
                 account.onTold(
                         position,
-                        isRenumbered || position < stage.mandate.uncountedTo ? Claim.NOTHING : Claim.NEW_LOSS,
-                        "offset " + fetched.from() + " is out of range, and the earliest is " + offset);
+                        claim,
+                        "offset " + fetched.from() + " gets " + fetched.error() + ", and the earliest is " + offset);
                 position = isRenumbered ? 0 : position;
             });
         } else if (lastError == Errors.NONE) {
-            if (fetched.from() < fetched.earliest() && book.mayBeUncounted(fetched.earliest())) {
-                // Where the counts are gone, the answer's start is the only sign of a loss.
-                account.onTold(position, Claim.NOTHING, "offset " + fetched.from() + " lies below the earliest");
-            }
             fetched.records().stream().filter(seen -> seen.offset() >= offset).forEach(seen -> onRecord(seen, asked));
             if (fetched.next() != offset) {
                 stage.note("%s goes from offset %d to %d, and is at %d", account, offset, fetched.next(), position);

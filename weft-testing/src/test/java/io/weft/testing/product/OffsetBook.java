@@ -44,7 +44,7 @@ final class OffsetBook {
     }
 
     /** Whether all that a partition has lost, given its earliest offset, may have been renumbered. */
-    boolean mayBeUncounted(long earliest) {
+    boolean mayBeRenumbered(long earliest) {
         return numbering % 2 == 1 || earliest <= renumberedTo;
     }
 
