@@ -68,6 +68,7 @@ public final class Catalog implements RootPart {
     private final Pins pins;
     private final Copies copies;
     private final CopyCensus census;
+    private final CommitCopies commitCopies;
     private final SurplusCopies surplus;
     private final Losses losses;
     private final FreeSpace freeSpace;
@@ -87,6 +88,7 @@ public final class Catalog implements RootPart {
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.census = new CopyCensus(root, unclosed, copies);
+        this.commitCopies = new CommitCopies(root, closed, copies, pins);
         this.surplus = new SurplusCopies(root, closed, copies);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.excess = new ExcessWatch(root, closed, retention, freeSpace);
@@ -201,6 +203,7 @@ public final class Catalog implements RootPart {
             return new Done();
         });
         requests.query(Locate.class, new Locator(root, closed, copies, losses)::locate);
+        requests.query(CommitCopies.AskDurable.class, commitCopies::check);
         requests.query(AskFates.class, this::fates);
         freeSpace.register(requests);
         copies.register(requests);
@@ -355,7 +358,7 @@ public final class Catalog implements RootPart {
         freeSpace.beginTerm(new PinWatch(leadership, pins, NodeSettings.address(settings))::onReport);
         new RetentionClock(leadership, root, retention.clockMs()).start();
         new RackWatch(leadership, root).start();
-        Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
+        Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention, commitCopies::awaited);
         refusesCopies = repairs::refusesCopies;
         excess.beginTerm(repairs::isSettled);
         repairs.start(this::lossMessage, surplus.work(leadership));

@@ -101,9 +101,15 @@ final class ClosedSegments {
     /** Who holds a segment, or null if it is not in the table. */
     @Nullable
     IntList holders(long segment) {
+        Holders group = groupOf(segment);
+        return group == null ? null : group.nodes;
+    }
+
+    @Nullable
+    Holders groupOf(long segment) {
         SegmentPage page = pages.get(pageNumber(segment));
         Holders holders = page == null || !page.has(row(segment)) ? null : page.holders[cell(page, segment)];
-        return holders == null || page.lanes[cell(page, segment)] != Records.lane(segment) ? null : holders.nodes;
+        return holders == null || page.lanes[cell(page, segment)] != Records.lane(segment) ? null : holders;
     }
 
     /** The segment must be in the table. */

@@ -70,6 +70,9 @@ final class Repairs {
 
     private final CopyOrders orders;
 
+    /** The segments that commits wait for. They go before all others, and do not wait for a holder to come back. */
+    private final Supplier<long[]> awaited;
+
     /** Those that have not had their turn in this round. */
     private final ArrayDeque<Need> round = new ArrayDeque<>();
 
@@ -100,7 +103,9 @@ final class Repairs {
             RootState root,
             ClosedSegments closed,
             Copies copies,
-            Retention retention) {
+            Retention retention,
+            Supplier<long[]> awaited) {
+        this.awaited = awaited;
         this.leadership = leadership;
         this.root = root;
         this.closed = closed;
@@ -278,6 +283,21 @@ final class Repairs {
             }
         };
         orders.underWay.forEach(count);
+        for (long id : awaited.get()) {
+            Holders group = closed.groupOf(id);
+            if (group == null || looksLeft <= 0 || segments.contains(id)) {
+                continue;
+            }
+            looksLeft -= members.size();
+            Closed segment = closed.get(id);
+            Member target = target(new Need(group, copies.counting(group.nodes)), segment);
+            if (target != null
+                    && ofTargets.getOrDefault(target, new RepairLoad()).hasRoomFor(segment.length())) {
+                Order order = new Order(target, group, segment, 0);
+                count.accept(order);
+                orders.send(order, this::plan);
+            }
+        }
         while (looksLeft > 0 && !round.isEmpty()) {
             Need need = round.remove();
             if (need.group.size() == 0 || (!several && ofGroups.containsKey(need.group))) {

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Beyond {@link #MAX_OPEN} open requests, more fail as unavailable.
  */
 public final class ShardRouter {
+    public static final Failure AWAITS_REPAIR = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "some of the transaction's messages have lost a copy, and its commit waits for their repair: see `weft status`");
+
     /** A shard's answer to a request that it has not looked at. */
     public static final Failure NOT_READY =
             new Failure(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
@@ -82,7 +86,10 @@ public final class ShardRouter {
             Consumer<R> onReply,
             Consumer<Failure> onFailure) {
         Consumer<Failure> retry = failure -> {
-            if (!failure.isPassing() || failure.equals(Shortage.REFUSAL) || Pairing.isRefusal(failure)) {
+            if (!failure.isPassing()
+                    || failure.equals(Shortage.REFUSAL)
+                    || failure.equals(AWAITS_REPAIR)
+                    || Pairing.isRefusal(failure)) {
                 onFailure.accept(failure);
             } else if (cluster.loop().nowNs() + Times.URGENT_RETRY_NS < deadlineNs) {
                 cluster.loop()

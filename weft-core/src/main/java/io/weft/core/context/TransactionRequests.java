@@ -36,6 +36,7 @@ public final class TransactionRequests {
     @Tag(0x7C0D3F19)
     public record AskDecision(TransactionId id, long principal, boolean abort) implements Request<TransactionStatus> {}
 
+    /** @param tickets those of a commit. From format 7 on, also those that an open transaction has so far */
     public record TransactionStatus(
             boolean open, boolean committed, @Added long[] tickets) {}
 

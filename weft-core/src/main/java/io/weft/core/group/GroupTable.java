@@ -207,6 +207,8 @@ public final class GroupTable implements ShardState.State<GroupTable> {
         PendingCommits.Step step = PendingCommits.decode(record);
         if (step instanceof PendingOffsets.OffsetsHeld held) {
             pendingOffsets.apply(held);
+        } else if (step instanceof PendingOffsets.OffsetsEnlisted enlisted) {
+            pendingOffsets.apply(enlisted);
         } else if (step instanceof PendingOffsets.OffsetsDecided decided) {
             pendingOffsets.apply(decided, offsets -> storeHeld(decided.group(), offsets));
         } else if (step != null) {

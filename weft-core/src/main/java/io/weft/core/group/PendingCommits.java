@@ -39,7 +39,12 @@ final class PendingCommits {
     private int bytes;
 
     /** What the {@link GroupTable} stores besides changes of groups. */
-    sealed interface Step permits Held, Decided, PendingOffsets.OffsetsHeld, PendingOffsets.OffsetsDecided {
+    sealed interface Step
+            permits Held,
+                    Decided,
+                    PendingOffsets.OffsetsHeld,
+                    PendingOffsets.OffsetsDecided,
+                    PendingOffsets.OffsetsEnlisted {
         String group();
     }
 

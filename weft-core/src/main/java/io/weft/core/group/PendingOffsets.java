@@ -21,6 +21,7 @@ import io.weft.protocol.wire.Tag;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,6 +51,11 @@ final class PendingOffsets {
     @Sized
     @Tag(0x2A6C85E3)
     record OffsetsDecided(String group, TransactionId transaction, long[] tickets) implements PendingCommits.Step {}
+
+    /** From format 7 on: an open transaction has these tickets. What it holds under them replaces its earlier offsets of the same names. */
+    @Sized
+    @Tag(0x7D3A9C15)
+    record OffsetsEnlisted(String group, TransactionId transaction, long[] tickets) implements PendingCommits.Step {}
 
     private static final class Pending {
         final String group;
@@ -85,8 +91,29 @@ final class PendingOffsets {
     }
 
     void apply(OffsetsHeld step) {
-        pending.add(new Pending(step.group, step.held));
+        Pending added = new Pending(step.group, step.held);
+        if (!of(step.group, step.held.transaction()).isEmpty()) {
+            // It may make room, once its ticket is known to count.
+            added.ticksToAsk = 0;
+        }
+        pending.add(added);
         bytes += bytes(step.held);
+    }
+
+    void apply(OffsetsEnlisted step) {
+        LongSet tickets = new LongOpenHashSet(step.tickets);
+        Set<String> later = new HashSet<>();
+        List<Pending> own = of(step.group, step.transaction);
+        for (int i = own.size() - 1; i >= 0; i--) {
+            Pending each = own.get(i);
+            takeOut(later, each);
+            if (each.held.offsets().isEmpty()) {
+                pending.remove(each);
+                bytes -= bytes(each.held);
+            } else if (tickets.contains(each.held.ticket())) {
+                each.held.offsets().forEach(offset -> later.add(offset.name()));
+            }
+        }
     }
 
     /** {@code onCommitted} gets the offsets that take effect. */
@@ -141,7 +168,7 @@ final class PendingOffsets {
 
     /** Does nothing unless the group holds offsets for the transaction. */
     void decide(Owned<GroupTable> bucket, String group, TransactionId transaction, long[] tickets) {
-        if (pending.stream().anyMatch(each -> each.isOf(group, transaction))) {
+        if (!of(group, transaction).isEmpty()) {
             bucket.record(PendingCommits.encode(new OffsetsDecided(group, transaction, tickets)));
         }
     }
@@ -186,9 +213,13 @@ final class PendingOffsets {
     }
 
     void onTick(Owned<GroupTable> bucket) {
+        Set<List<?>> asked = new HashSet<>();
         for (Pending each : pending) {
             if (!each.asking && --each.ticksToAsk < 0) {
-                ask(bucket, each);
+                each.ticksToAsk = PATIENCE_TICKS;
+                if (asked.add(List.of(each.group, each.held.transaction()))) {
+                    ask(bucket, each);
+                }
             }
         }
     }
@@ -196,32 +227,57 @@ final class PendingOffsets {
     private void ask(Owned<GroupTable> bucket, Pending about) {
         TransactionId transaction = about.held.transaction();
         about.asking = true;
-        about.ticksToAsk = PATIENCE_TICKS;
         bucket.ask(
                 transaction.bucket(),
                 new AskDecision(transaction, about.held.principal(), false),
                 status -> {
                     about.asking = false;
-                    if (!status.open()) {
+                    if (status.open()) {
+                        merge(bucket, about.group, transaction, new LongOpenHashSet(status.tickets()));
+                    } else {
                         decide(bucket, about.group, transaction, status.tickets());
                     }
                 },
                 () -> about.asking = false);
     }
 
+    /** Stores nothing unless that makes room. */
+    private void merge(Owned<GroupTable> bucket, String group, TransactionId transaction, LongSet enlisted) {
+        Set<String> earlier = new HashSet<>();
+        LongSet replacing = new LongOpenHashSet();
+        for (Pending each : of(group, transaction)) {
+            for (Offset offset : each.held.offsets()) {
+                if (!earlier.add(offset.name()) && enlisted.contains(each.held.ticket())) {
+                    replacing.add(each.held.ticket());
+                }
+            }
+        }
+        if (!replacing.isEmpty()) {
+            bucket.record(PendingCommits.encode(new OffsetsEnlisted(group, transaction, replacing.toLongArray())));
+        }
+    }
+
     /** Takes names out of the first so many that are held. */
     private void override(String group, List<Offset> later, int end) {
         Set<String> names = later.stream().map(Offset::name).collect(Collectors.toSet());
-        for (Pending each : pending.subList(0, end)) {
-            Held held = each.held;
-            if (each.group.equals(group) && held.offsets().stream().anyMatch(offset -> names.contains(offset.name()))) {
-                List<Offset> left = held.offsets().stream()
-                        .filter(offset -> !names.contains(offset.name()))
-                        .toList();
-                each.held = new Held(held.transaction(), held.principal(), held.ticket(), left);
-                bytes += bytes(each.held) - bytes(held);
-            }
+        pending.subList(0, end).stream()
+                .filter(each -> each.group.equals(group))
+                .forEach(each -> takeOut(names, each));
+    }
+
+    private void takeOut(Set<String> names, Pending from) {
+        Held held = from.held;
+        if (held.offsets().stream().anyMatch(offset -> names.contains(offset.name()))) {
+            List<Offset> left = held.offsets().stream()
+                    .filter(offset -> !names.contains(offset.name()))
+                    .toList();
+            from.held = new Held(held.transaction(), held.principal(), held.ticket(), left);
+            bytes += bytes(from.held) - bytes(held);
         }
+    }
+
+    private List<Pending> of(String group, TransactionId transaction) {
+        return pending.stream().filter(each -> each.isOf(group, transaction)).toList();
     }
 
     private List<Pending> of(String group) {

@@ -209,13 +209,11 @@ final class KafkaTransactions {
             answerLast(transactor, request, reply);
         } else if (transactor.aborted != null) {
             answer(reply, state(Verdict.ABORTED, transactor));
-        } else if (transactor.isSettled()) {
+        } else if (transactions.gate.admits(transactor, reply, () -> end(request, reply))) {
             transactions.touch(transactor);
             transactor.endedNs = loop.nowNs();
             journal.commit(transactor, List.copyOf(transactor.requireProducer().groups));
             answerLast(transactor, request, reply);
-        } else {
-            reply.fail(Transactions.UNSETTLED);
         }
     }
 

@@ -3,6 +3,7 @@ package io.weft.core.shard;
 import io.weft.core.context.Cluster;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
+import io.weft.core.root.ShardRenewal;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Tree;
@@ -38,6 +39,9 @@ final class Proposer {
     /** Where the tree has full branches, each of their parents sends an inline byte 16 times. */
     private static final int LARGE_CLUSTER_PART = 4;
 
+    /** What the commits of all shards together may put into the root's log because they found no room to be stored. */
+    private static final int RESERVE_BYTES = 1 << 20;
+
     private static final long BURST_NS = 500_000_000;
 
     private final SequencerContext context;
@@ -64,19 +68,25 @@ final class Proposer {
     /** When the slices so far would have passed at this shard's part of the inline rate. */
     private long paidUntilNs;
 
+    /** What is left of this shard's part of {@link #RESERVE_BYTES}. It is whole again once a slice has been stored. */
+    private int reserveBytes;
+
+    private boolean renewing;
     private boolean pausing;
     private final Backoff backoff = new Backoff(Times.FIRST_RETRY_NS, Times.URGENT_RETRY_NS);
     private boolean stopped;
 
     private static final class Pending {
         final SealedSlice slice;
+        final boolean commits;
         /** Null while it is being stored. */
         @Nullable
         SliceBody body;
 
         Propose.@Nullable Grant grant;
 
-        Pending(SealedSlice slice) {
+        Pending(SealedSlice slice, boolean commits) {
+            this.commits = commits;
             this.slice = slice;
         }
     }
@@ -90,6 +100,7 @@ final class Proposer {
         // A limit below the default is meant to spare the root.
         this.mostCreditBytes = context.settings().inlineBytes() < 4 << 10 ? 0 : 128 << 10;
         this.creditBytes = mostCreditBytes;
+        this.reserveBytes = wholeReserveBytes();
         this.paidUntilNs = cluster.loop().nowNs();
     }
 
@@ -98,12 +109,13 @@ final class Proposer {
         return pending.size();
     }
 
-    void add(SealedSlice slice) {
+    /** @param commits whether it has a transaction's run of entries */
+    void add(SealedSlice slice, boolean commits) {
         charge(slice.bytes().readableBytes());
-        Pending added = new Pending(slice);
+        Pending added = new Pending(slice, commits);
         pending.add(added);
         int savedBytes = inlineBytes() - slice.bytes().readableBytes();
-        if ((creditBytes + savedBytes >= 0 && !isHeavy()) || (writer != null && writer.isFull())) {
+        if ((creditBytes + savedBytes >= 0 && !isHeavy()) || (!commits && isOutOfSpace())) {
             creditBytes = Math.max(0, Math.min(mostCreditBytes, creditBytes + savedBytes));
             context.metrics().inlineSlices().increment();
             added.body = new SliceBody.Inline(slice.bytes());
@@ -135,14 +147,36 @@ final class Proposer {
         return slices * context.settings().inlineBytes();
     }
 
-    /** A slice that waited for disk space would hold up those behind it, which close the segments that a trim deletes. */
+    /**
+     * A slice that waited for disk space would hold up those behind it, which close the segments that a trim deletes. Commits can be far
+     * larger than the root's log has room for. Those are taken back, and their senders repeat them.
+     */
     void inlineIfFull() {
-        if (writer != null && writer.isFull()) {
+        if (!isOutOfSpace()) {
+            return;
+        }
+        long commitBytes = pending.stream()
+                .filter(each -> each.body == null && each.commits)
+                .mapToLong(each -> each.slice.bytes().readableBytes())
+                .sum();
+        if (commitBytes <= reserveBytes) {
+            reserveBytes -= (int) commitBytes;
             for (Pending large : pending) {
                 large.body = large.body == null ? new SliceBody.Inline(large.slice.bytes()) : large.body;
             }
             propose();
+        } else if (!renewing) {
+            renewing = true;
+            cluster.askRoot(ShardRenewal.of(shard), done -> {}, failure -> renewing = false);
         }
+    }
+
+    private boolean isOutOfSpace() {
+        return writer != null && writer.isFull();
+    }
+
+    private int wholeReserveBytes() {
+        return RESERVE_BYTES / Buckets.COUNT * (shard.endBucket() - shard.firstBucket());
     }
 
     void followLeader() {
@@ -186,6 +220,7 @@ final class Proposer {
     private void onStored(long number, long segment, int offset, int length) {
         long index = pending.isEmpty() ? -1 : number - pending.get(0).slice.number();
         if (index >= 0 && pending.get((int) index).body == null) {
+            reserveBytes = wholeReserveBytes();
             pending.get((int) index).body = new SliceBody.Stored(new RecordRef(segment, offset, length));
             propose();
         }

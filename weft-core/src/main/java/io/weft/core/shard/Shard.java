@@ -49,7 +49,7 @@ final class Shard {
         this.ownership = new OwnershipCheck(context.cluster(), info.generation());
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         TransactorJournal journal = new TransactorJournal(context, buckets, slices, memory, identities.room());
-        this.transactions = new Transactions(context, buckets, slices, journal, startNs);
+        this.transactions = new Transactions(context, buckets, slices, segments, journal, startNs);
         this.kafka = new KafkaTransactions(context, buckets, slices, journal, transactions);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, transactions, startNs);
         this.idleMarker = new IdleMarker(context, buckets, slices, startNs);

@@ -64,6 +64,7 @@ final class Slices {
     private int messages;
     private long lastPublisher;
     private boolean wanted;
+    private boolean hasRun;
 
     private long nextNumber;
     private long nextOffset;
@@ -152,6 +153,7 @@ final class Slices {
     long addRun(StagedBatches run) {
         long position = Grants.provisional(nextOffset);
         run.forEach(this::addEntry);
+        hasRun |= run.batches() > 0;
         return position;
     }
 
@@ -296,7 +298,9 @@ final class Slices {
         messages = 0;
         wanted = false;
         metrics.released().increment(count);
-        proposer.add(slice);
+        boolean commits = hasRun;
+        hasRun = false;
+        proposer.add(slice, commits);
     }
 
     private void onGranted(SealedSlice slice, Propose.Grant grant) {

@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class Transactions {
             new Failure(Failure.Code.UNAVAILABLE, "transactions from before the deletion are open");
 
     final Settlements settlements;
+    final CommitGate gate;
 
     private final SequencerContext context;
     private final BucketRange buckets;
@@ -62,13 +64,19 @@ final class Transactions {
     private long deletionRound;
 
     Transactions(
-            SequencerContext context, BucketRange buckets, Slices slices, TransactorJournal journal, long startNs) {
+            SequencerContext context,
+            BucketRange buckets,
+            Slices slices,
+            OpenSegments segments,
+            TransactorJournal journal,
+            long startNs) {
         this.context = context;
         this.buckets = buckets;
         this.table = buckets.publishers;
         this.slices = slices;
         this.journal = journal;
         this.settlements = new Settlements(context, slices, journal);
+        this.gate = new CommitGate(context.cluster(), slices, segments);
         this.startNs = startNs;
         journal.busy().stream()
                 .filter(transactor -> transactor.open && journal.isOutdated(transactor))
@@ -77,6 +85,7 @@ final class Transactions {
 
     void stop() {
         settlements.stop();
+        gate.stop();
     }
 
     void open(OpenAs open, Reply<TransactorState> reply) {
@@ -156,10 +165,9 @@ final class Transactions {
                 journal.abort(transactor, AbortCause.RECOVERED);
             } else if (table.has(row, Publishers.STOPPED) || table.next(row) != request.endSequence()) {
                 journal.abort(transactor, AbortCause.INCOMPLETE);
-            } else if (transactor.isSettled()) {
+            } else if (gate.admits(transactor, reply, () -> end(end, reply))) {
                 journal.commit(transactor, request.groups());
             } else {
-                reply.fail(UNSETTLED);
                 return;
             }
         }
@@ -186,10 +194,12 @@ final class Transactions {
             }
         }
         Transactor.LastCommit commit = transactor != null && isCommitted(transactor, ask.id()) ? transactor.last : null;
-        TransactionStatus status = new TransactionStatus(
-                transactor != null && isUndecided(transactor, ask.id()),
-                commit != null,
-                commit == null ? new long[0] : commit.tickets());
+        boolean isOpen = transactor != null && isUndecided(transactor, ask.id());
+        KafkaProducer running =
+                transactor != null && isOpen && context.cluster().view().hasFormat(7) ? transactor.producer : null;
+        long[] enlisted = running == null ? new long[0] : running.tickets.toLongArray();
+        TransactionStatus status =
+                new TransactionStatus(isOpen, commit != null, commit == null ? enlisted : commit.tickets());
         slices.reply(reply, () -> status);
     }
 
@@ -273,7 +283,7 @@ final class Transactions {
     /** The first tick comes after only a part of one, so the limits are checked before it is added. */
     private void age(Transactor transactor) {
         long timeoutNs = TimeUnit.MILLISECONDS.toNanos(transactor.opened.timeoutMs());
-        if (transactor.ageNs() >= timeoutNs) {
+        if (transactor.ageNs() >= timeoutNs && !gate.isAwaitedBy(transactor)) {
             journal.abort(transactor, AbortCause.TIMED_OUT);
         } else {
             if (transactor.unrecordedAgeNs > Math.max(Times.TICK_NS, timeoutNs / PARTS_OF_TIMEOUT)
@@ -286,12 +296,15 @@ final class Transactions {
         }
     }
 
-    /** A transactor knows that a transaction was aborted if it has existed since, and has committed no later one. */
+    /** A transactor knows that a transaction was aborted if it has existed since, and has committed no later one or remembers how that epoch ended. */
     private void replyDecision(@Nullable Transactor transactor, TransactionId id, Reply<TransactionEnd> reply) {
         if (transactor != null && isCommitted(transactor, id)) {
             settlements.settle(transactor, run -> reply.send(new TransactionEnd(run, null)), reply::fail);
         } else if (transactor == null || id.epoch() < transactor.firstEpoch) {
             refuse(reply, Failure.Code.FENCED, "the transactor was idle for longer than name.expiry, and is forgotten");
+        } else if (transactor.endedEpochs.about(id) != null) {
+            EndedEpochs.Ended ended = Objects.requireNonNull(transactor.endedEpochs.about(id));
+            slices.reply(reply, () -> ended.resolved(slices.grants()).decisionOn(id));
         } else if (transactor.last != null && isBefore(id, transactor.last.id())) {
             slices.refuse(reply, AbortCause.REOPENED.failure());
         } else {

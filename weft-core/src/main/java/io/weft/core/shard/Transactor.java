@@ -26,6 +26,7 @@ final class Transactor {
     static final int BATCH_BYTES = 2 * StagedBatches.ENTRY_BYTES;
 
     final long firstEpoch;
+    final EndedEpochs endedEpochs = new EndedEpochs();
     TransactorChange.Opened opened;
     long number;
     boolean open;
@@ -55,6 +56,9 @@ final class Transactor {
 
     /** From this age on it is aborted for those, unless it is Kafka's. */
     long awaitedUntilNs;
+
+    /** When the open transaction's commit was last asked for, if it has been. */
+    long commitAskedNs = Long.MIN_VALUE;
 
     boolean settling;
 
@@ -115,7 +119,10 @@ final class Transactor {
     }
 
     int memoryBytes() {
-        return FIXED_BYTES + staged.batches() * BATCH_BYTES + (producer == null ? 0 : producer.memoryBytes());
+        return FIXED_BYTES
+                + endedEpochs.memoryBytes()
+                + staged.batches() * BATCH_BYTES
+                + (producer == null ? 0 : producer.memoryBytes());
     }
 
     static int newMemoryBytes() {
@@ -128,6 +135,7 @@ final class Transactor {
         recordedAgeNs = 0;
         unrecordedAgeNs = 0;
         awaitedFor = LongSet.of();
+        commitAskedNs = Long.MIN_VALUE;
         if (producer != null) {
             producer.begun = false;
             producer.groups.clear();

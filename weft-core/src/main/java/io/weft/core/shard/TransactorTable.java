@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ final class TransactorTable {
             long ageNs,
             @Nullable AbortCause aborted,
             Transactor.@Nullable LastCommit last,
-            @Added KafkaProducer.@Nullable Saved producer) {}
+            @Added KafkaProducer.@Nullable Saved producer,
+            @Added List<EndedEpochs.Ended> endedEpochs) {}
 
     TransactorTable(Publishers publishers, IdleMarks idleMarks) {
         this.publishers = publishers;
@@ -144,11 +146,13 @@ final class TransactorTable {
 
     void tidy(Grants grants) {
         all().forEach(each -> each.last = each.last == null ? null : each.last.resolved(grants));
+        all().forEach(each -> each.endedEpochs.resolve(grants));
     }
 
     /** For a recovery: forgets the commits that may have been made from a position on, so that no group applies one. */
     void cutAt(long position) {
         for (Transactor transactor : all()) {
+            transactor.endedEpochs.clear();
             Transactor.LastCommit last = transactor.last;
             if (last != null && (last.messages() == 0 || last.firstPosition() + last.messages() > position)) {
                 transactor.last = null;
@@ -170,7 +174,8 @@ final class TransactorTable {
                             each.recordedAgeNs,
                             each.aborted,
                             each.last,
-                            each.producer == null ? null : each.producer.save()));
+                            each.producer == null ? null : each.producer.save(),
+                            each.endedEpochs.all()));
             each.staged.save(out);
         }
     }
@@ -185,6 +190,7 @@ final class TransactorTable {
             transactor.recordedAgeNs = saved.ageNs;
             transactor.aborted = saved.aborted;
             transactor.last = saved.last;
+            saved.endedEpochs.forEach(transactor.endedEpochs::add);
             if (saved.producer != null) {
                 KafkaProducer producer = new KafkaProducer(Objects.requireNonNull(saved.opened.producer()));
                 producer.load(saved.producer);
@@ -203,6 +209,7 @@ final class TransactorTable {
             transactor = add(opened.epoch(), opened);
         } else {
             publishers.keepNewest(publishers.require(transactor.epoch()), 0);
+            transactor.endedEpochs.addCurrent(transactor);
         }
         replaceProducer(transactor, opened.producer());
         transactor.opened = opened;

@@ -105,6 +105,26 @@ class AbortedProducersTest {
         desk.make(toGroup, withLargeNotes(producer), producer.end(true));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void offsetsThatAreSentAgainAndAgainReplaceEachOther(boolean commit) {
+        desk.await(desk.weft.admin().topics().create("wide", 150, Map.of()));
+        Connection toGroup = desk.toGroup();
+        desk.make(toGroup, producer.offset(GROUP, IN, 5));
+        for (int round = 0; round < 300; round++) {
+            desk.make(toGroup, wide(producer, round, ""));
+        }
+        desk.restartAll();
+
+        desk.make(desk.connect(1), producer.end(commit));
+        desk.run(2_000);
+
+        assertThat(desk.committed()).isEqualTo(commit ? 5L : -1L);
+        assertThat(desk.call(desk.connect(1), ProducerEpoch.stableOffset(GROUP, new TopicPartition("wide", 149)))
+                        .offset())
+                .isEqualTo(commit ? 299 : -1);
+    }
+
     private void stageAndDeleteOld() {
         desk.await(desk.weft.admin().topics().create(OLD.topic(), 1, Map.of()));
         desk.make(line, send(producer, 0, "checkpointed"), producer.produce(OLD, 0, new SimpleRecord(0, new byte[1])));
@@ -112,13 +132,18 @@ class AbortedProducersTest {
     }
 
     private static TxnOffsetCommitRequestData withLargeNotes(ProducerEpoch of) {
+        return wide(of, 0, "x".repeat(4_000));
+    }
+
+    private static TxnOffsetCommitRequestData wide(ProducerEpoch of, long offset, String note) {
         TxnOffsetCommitRequestData request = of.offset(GROUP, new TopicPartition("wide", 0), 1);
         request.topics()
                 .get(0)
                 .setPartitions(IntStream.range(0, 150)
                         .mapToObj(index -> new TxnOffsetCommitRequestPartition()
                                 .setPartitionIndex(index)
-                                .setCommittedMetadata("x".repeat(4_000)))
+                                .setCommittedOffset(offset)
+                                .setCommittedMetadata(note))
                         .toList());
         return request;
     }

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that only publish: their order, their ends, their limits and who may do what. */
 class TransactionTest {
@@ -80,6 +82,26 @@ class TransactionTest {
         assertThatThrownBy(() -> desk.await(old.beginAsync())).hasMessageContaining("another program has opened");
         desk.await(desk.stage(successor, "new").commitAsync());
         assertThat(desk.texts()).containsExactly("kept", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacedProgramIsToldTheOutcomeOfItsLastCommitHoweverItsSuccessorHasGoneOn(boolean wasMade) {
+        desk.cluster.set("shard.checkpoint.time", "2s");
+        desk.start().stage(desk.transactor("t"), "in doubt");
+        EndTransaction commit = new EndTransaction(desk.open().get(0).id(), true, 1, List.of());
+        TransactionEnd outcome = wasMade ? desk.cluster.ask(1, commit) : new TransactionEnd(null, AbortCause.REOPENED);
+
+        Transactor successor = desk.transactor("t");
+        for (int i = 0; i < 12; i++) {
+            desk.await(desk.stage(successor, "committed").commitAsync());
+            desk.await(desk.stage(successor, "aborted").abortAsync());
+        }
+
+        assertThat(desk.cluster.ask(1, commit)).isEqualTo(outcome);
+        desk.restartAll();
+        assertThat(desk.cluster.ask(1, commit)).isEqualTo(outcome);
+        assertThat(desk.texts().contains("in doubt")).isEqualTo(wasMade);
     }
 
     @Test
