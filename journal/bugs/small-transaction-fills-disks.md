@@ -12,6 +12,7 @@ It also acted only when a broker reported its room, which a full disk stops doin
 | Count pinned segments for `retention.bytes` | Staged bytes would trim acknowledged messages early. Not built |
 | Count every pinned byte in the guard | It would abort for bytes that retention keeps anyway, and free nothing. Not built |
 
-**Limit.** The guard still ignores less than an eighth of a broker's disks. With a `retention.bytes` above seven eighths of them, a transaction can keep them full until it ends or times out.
+**In 0.7.** The guard ignored less than an eighth of a broker's disks, so with a `retention.bytes` above seven eighths of them a transaction could keep them full until it ended. Now it also aborts when a broker is full,
+its retention would keep it below its disks, and what is pinned is enough to let publishers back. `DeadBytesTest.oneThatKeepsDisksFullUnderAHighLimitIsAborted` shows it.
 
 **Tests.** The three of `PinnedSegmentsTest` with `InEverySegment` in their names.

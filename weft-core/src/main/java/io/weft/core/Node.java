@@ -130,7 +130,7 @@ public final class Node {
         Root root = roles.contains(Role.ROOT) ? startRoot(lags, onRoot) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
-            List<Loop> lanes = Store.start(host, agent, pusher);
+            List<Loop> lanes = Store.start(host, agent, pusher, epochs);
             Broker.start(host, agent, lanes, pusher, front);
         }
         if (roles.contains(Role.SEQUENCER)) {

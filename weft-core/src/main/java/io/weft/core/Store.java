@@ -6,6 +6,7 @@ import io.weft.core.archive.NameRecords;
 import io.weft.core.context.Agent;
 import io.weft.core.context.Cluster;
 import io.weft.core.context.SettingsInForce;
+import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Steps;
@@ -19,6 +20,7 @@ import io.weft.core.repair.RepairHeadroom;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.RoomReporter;
 import io.weft.core.repair.Scrubber;
+import io.weft.core.repair.Thinner;
 import io.weft.core.replica.AppendLane;
 import io.weft.core.replica.FetchLane;
 import io.weft.core.replica.FirstReader;
@@ -67,12 +69,14 @@ public final class Store {
     private final Agent agent;
     private final DiskSet copies;
     private final Pusher pusher;
+    private final EpochSource epochs;
     private final List<Loop> lanes;
     private final boolean replayed;
     /** Why an earlier release's journals have not been replayed yet. It belongs to the system loop. */
     private @Nullable Failure unreplayed;
 
-    private Store(Host host, Agent agent, DiskSet copies, Pusher pusher, List<Loop> lanes) {
+    private Store(Host host, Agent agent, DiskSet copies, Pusher pusher, EpochSource epochs, List<Loop> lanes) {
+        this.epochs = epochs;
         this.host = host;
         this.agent = agent;
         this.copies = copies;
@@ -87,7 +91,7 @@ public final class Store {
     }
 
     /** Reads the folder of segments, and serves {@code STORE} and {@code FETCH} once the node has joined. Returns the lanes' loops. */
-    public static List<Loop> start(Host host, Agent agent, Pusher pusher) {
+    public static List<Loop> start(Host host, Agent agent, Pusher pusher, EpochSource epochs) {
         List<Loop> lanes = IntStream.range(0, host.settings().get(NodeSettings.LANES))
                 .mapToObj(number -> host.newLoop("lane-" + number))
                 .toList();
@@ -95,7 +99,7 @@ public final class Store {
         // The loop serves nobody yet, so it may block.
         system.execute(() -> {
             try {
-                Store store = new Store(host, agent, new DiskSet(host), pusher, lanes);
+                Store store = new Store(host, agent, new DiskSet(host), pusher, epochs, lanes);
                 agent.onJoined(
                         system,
                         cluster ->
@@ -170,6 +174,7 @@ public final class Store {
         new RepairHeadroom(cluster, copies, manager, managerDisk).start(host.settings());
         new RoomReporter(cluster, copies, manager, managerDisk, host.background()).start();
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
+        manager.onWasteful(new Thinner(host, loop, copies, manager, checker, epochs, managerDisk)::onWasteful);
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));
         copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange, onSuspect);

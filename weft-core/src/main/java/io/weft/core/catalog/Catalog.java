@@ -49,7 +49,10 @@ import org.jspecify.annotations.Nullable;
  * catalog lets no message be ordered.
  */
 public final class Catalog implements RootPart {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
+
+    /** That of format 6. It has no tallies. */
+    private static final int UNTALLIED_VERSION = 2;
 
     /** Until format 6. It has no segments of substitutes. */
     private static final int FIRST_VERSION = 1;
@@ -63,6 +66,7 @@ public final class Catalog implements RootPart {
     private final ClosedSegments closed = new ClosedSegments();
     private final RecentDeletions deletions = new RecentDeletions();
     private final UnclosedSegments unclosed;
+    private final Tallies tallies;
     private final Retention retention;
     private final UncountedCopies uncounted;
     private final Pins pins;
@@ -83,10 +87,11 @@ public final class Catalog implements RootPart {
         this.root = root;
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
+        this.tallies = new Tallies(root, closed, unclosed, deletions);
         this.retention = new Retention(root, closed);
         this.pins = new Pins(closed, retention);
         this.uncounted = new UncountedCopies(root, closed, retention);
-        this.copies = new Copies(root, closed, unclosed, retention, uncounted);
+        this.copies = new Copies(root, closed, unclosed, retention, uncounted, tallies);
         this.census = new CopyCensus(root, unclosed, copies);
         this.commitCopies = new CommitCopies(root, closed, copies, pins);
         this.surplus = new SurplusCopies(root, closed, copies);
@@ -156,7 +161,7 @@ public final class Catalog implements RootPart {
 
     /** The catalog as a primary and its standby use it. Take one only. */
     public MirroredSegments mirrored() {
-        return new MirroredSegments(root, closed, unclosed, copies, retention, pins, deletions);
+        return new MirroredSegments(root, closed, unclosed, copies, retention, pins, tallies, deletions);
     }
 
     public Losses losses() {
@@ -246,9 +251,8 @@ public final class Catalog implements RootPart {
 
     @Override
     public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
-        long lastPosition = grant.firstPosition() + slice.messages() - 1;
         for (int i = 0; i < slice.segments(); i++) {
-            use(slice.segment(i), slice.segmentEnd(i), lastPosition);
+            use(slice, i, grant);
         }
         RecordRef stored = slice.stored();
         if (stored != null) {
@@ -256,21 +260,41 @@ public final class Catalog implements RootPart {
         }
     }
 
-    private void use(long segment, int use, long lastPosition) {
+    private void use(Proposal slice, int number, Propose.Grant grant) {
+        long segment = slice.segment(number);
+        int use = slice.segmentEnd(number);
         if (use == SegmentUses.PIN) {
             pins.pin(segment);
         } else if (use == SegmentUses.UNPIN) {
             pins.unpin(segment);
         } else if (use < 0) {
-            unclosed.reference(segment, SegmentUses.stagedEnd(use), Long.MIN_VALUE);
-        } else if (!unclosed.reference(segment, use, lastPosition)) {
-            pins.raiseMark(segment, lastPosition);
+            unclosed.order(segment, SegmentUses.stagedEnd(use), Long.MIN_VALUE, 0, Tally.NO_EPOCH);
+        } else {
+            long lastPosition = grant.firstPosition() + slice.messages() - 1;
+            boolean isTallied = slice.hasOrderedBytes() && root.view().hasFormat(7);
+            int bytes = isTallied ? slice.orderedBytes(number) : 0;
+            if (!isOpen(segment)) {
+                pins.raiseMark(segment, lastPosition);
+                tallies.addToPinned(segment, bytes, isTallied ? grant.epoch() : Tally.INEXACT);
+            } else if (isTallied) {
+                unclosed.order(segment, use, lastPosition, bytes, grant.epoch());
+            } else {
+                unclosed.reference(segment, use, lastPosition);
+            }
+        }
+    }
+
+    @Override
+    public void onFormatRaised(int format) {
+        if (format == 7) {
+            tallies.begin(pins);
         }
     }
 
     @Override
     public void onHistoryBegun() {
         pins.releaseAll();
+        tallies.dropUnordered();
     }
 
     @Override
@@ -355,7 +379,7 @@ public final class Catalog implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
-        freeSpace.beginTerm(new PinWatch(leadership, pins, NodeSettings.address(settings))::onReport);
+        freeSpace.beginTerm(new PinWatch(leadership, pins, retention, NodeSettings.address(settings))::onReport);
         new RetentionClock(leadership, root, retention.clockMs()).start();
         new RackWatch(leadership, root).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention, commitCopies::awaited);
@@ -372,32 +396,38 @@ public final class Catalog implements RootPart {
 
     @Override
     public void save(ByteBuf out) {
-        int version = root.view().hasFormat(6) ? VERSION : FIRST_VERSION;
+        int version = root.view().hasFormat(7) ? VERSION : root.view().hasFormat(6) ? UNTALLIED_VERSION : FIRST_VERSION;
         out.writeByte(version);
         unclosed.save(out);
         retention.save(out);
         copies.save(out);
-        if (version == VERSION) {
+        if (version >= UNTALLIED_VERSION) {
             uncounted.save(out);
             pins.save(out);
             closed.saveLifted(out);
+        }
+        if (version == VERSION) {
+            unclosed.saveTallies(out);
         }
     }
 
     @Override
     public void load(ByteBuf in) {
         int version = in.readByte();
-        MalformedException.require(version == VERSION || version == FIRST_VERSION, "unknown version of the catalog");
+        MalformedException.require(version >= FIRST_VERSION && version <= VERSION, "unknown version of the catalog");
         unclosed.load(in);
         retention.load(in);
         copies.load(in);
         uncounted.clear();
         pins.clear();
         closed.clearLifted();
-        if (version == VERSION) {
+        if (version >= UNTALLIED_VERSION) {
             uncounted.load(in);
             pins.load(in);
             closed.loadLifted(in);
+        }
+        if (version == VERSION) {
+            unclosed.loadTallies(in);
         }
     }
 
@@ -411,14 +441,14 @@ public final class Catalog implements RootPart {
         closed.load(in);
     }
 
-    private void onClosed(SegmentInfo info, Closed referred) {
+    private void onClosed(SegmentInfo info, Closed referred, Tally tally) {
         Closed segment = pins.onClosed(referred, root.end());
         if (segment.length() > 0 && segment.mark() >= retention.floor(segment.kind())) {
             IntList nodes = Locator.nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
-            closed.add(segment, nodes);
+            closed.add(segment, tally, nodes);
             uncounted.onListed(segment.id());
-            nodes.forEach((int node) -> freeSpace.onClosed(node, segment.length()));
+            nodes.forEach((int node) -> freeSpace.onClosed(node, closed.keptBytes(segment.id())));
             nodes.forEach(retention.legacy()::fit);
         }
     }
@@ -443,7 +473,8 @@ public final class Catalog implements RootPart {
                 gone.toLongArray(),
                 retention.floors(),
                 deletions.since(request.known(), root.view().leaderTerm()),
-                root.view().fact(SegmentHold.class));
+                root.view().fact(SegmentHold.class),
+                tallies.wasteful(listed));
     }
 
     /** It gives no advice, since only the status asks the brokers whether the copies wait in their journals. */

@@ -44,8 +44,12 @@ public final class CatalogMessages {
     @Tag(0xE4677E8C)
     public record AskCopies(Replica node, long afterSegment) implements Request<CopyPage> {}
 
-    /** Copies in order of id. An empty page is the last. */
-    public record CopyPage(List<Closed> copies) {}
+    /** Copies in order of id. An empty page is the last. {@code wasteful} is as in {@link Fates}. */
+    public record CopyPage(List<Closed> copies, @Added List<Tally> wasteful) {
+        public CopyPage(List<Closed> copies) {
+            this(copies, List.of());
+        }
+    }
 
     /** Asks what became of segments that a node has a copy of. */
     @Tag(0xDE37D2AE)
@@ -72,6 +76,7 @@ public final class CatalogMessages {
      * @param gone trimmed, released or never referred to, which is final
      * @param floors by kind: every closed segment whose mark is lower is gone
      * @param hold the root's, which the asker's view may not have yet
+     * @param wasteful the final tallies of those listed segments whose copies may be thinned
      */
     public record Fates(
             List<Closed> listed,
@@ -79,7 +84,8 @@ public final class CatalogMessages {
             long[] gone,
             long[] floors,
             @Added @Nullable Deletions deletions,
-            @Added @Nullable SegmentHold hold) {}
+            @Added @Nullable SegmentHold hold,
+            @Added List<Tally> wasteful) {}
 
     /**
      * A change to a node's copies. The node numbers these within its incarnation, and the catalog refuses one that has

@@ -2,7 +2,6 @@ package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.protocol.record.Records;
@@ -17,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,20 +24,18 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table of closed segments: about 40 bytes for each, with no object of its own.
+ * The table of closed segments: about 50 bytes for each, with no object of its own.
  *
  * <p>Ids are handed out in sequence and die in about that order, so rows lie in pages that the id indexes. Every segment
  * is also in its {@link Holders}, and unless it is the archive's or pinned, in its kind's heap by {@link #age}.
  */
 final class ClosedSegments {
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
-    private static final long ROW_BYTES = 48;
-
-    /** Set in a stored row's kind if its holders' bits follow. No row has any before format 3. */
-    private static final int HAS_BITS = 0x80;
+    private static final long ROW_BYTES = 60;
 
     private static final Kind[] KINDS = Kind.values();
 
@@ -72,23 +68,25 @@ final class ClosedSegments {
         return pageBytes + rows * ROW_BYTES;
     }
 
-    /** Hears of each segment that is added or dropped, or gets another mark. */
+    /** Hears of each segment that is added or dropped, or gets another mark or tally. */
     void observe(LongConsumer observer) {
         onChanged = observer;
     }
 
-    void add(Closed segment, IntList nodes) {
+    /** The tally of any other kind than batches is the whole segment. */
+    void add(Closed segment, Tally tally, IntList nodes) {
         onChanged.accept(segment.id());
-        add(segment, group(nodes), 0);
+        add(segment, segment.kind() == Kind.BATCHES ? tally : Tally.whole(segment), group(nodes), 0);
     }
 
-    private void add(Closed segment, Holders holders, int holderBits) {
+    private void add(Closed segment, Tally tally, Holders holders, int holderBits) {
         SegmentPage page = pages.computeIfAbsent(pageNumber(segment.id()), number -> new SegmentPage());
         pageBytes -= page.memoryBytes();
         int cell = page.insert(row(segment.id()));
         pageBytes += page.memoryBytes();
         page.marks[cell] = segment.mark();
         page.lengths[cell] = segment.length();
+        page.setTally(cell, tally);
         page.kinds[cell] = (byte) segment.kind().ordinal();
         page.lanes[cell] = (byte) Records.lane(segment.id());
         list(segment.id(), holders, holderBits);
@@ -120,6 +118,30 @@ final class ClosedSegments {
     }
 
     /** The segment must be in the table. */
+    Tally tally(long segment) {
+        SegmentPage page = page(segment);
+        int cell = cell(page, segment);
+        return new Tally(segment, page.orderedBytes[cell], page.firstEpochs[cell]);
+    }
+
+    void setTally(Tally tally) {
+        long segment = tally.segment();
+        if (!tally.equals(tally(segment))) {
+            onChanged.accept(segment);
+            SegmentPage page = page(segment);
+            count(segment, -1);
+            page.setTally(cell(page, segment), tally);
+            count(segment, 1);
+        }
+    }
+
+    /** What a copy adds to its broker's bytes: those with a position, since the others are thinned out, but all while it is pinned. */
+    int keptBytes(long segment) {
+        SegmentPage page = page(segment);
+        return (mark(segment) == Closed.PINNED ? page.lengths : page.orderedBytes)[cell(page, segment)];
+    }
+
+    /** The segment must be in the table. */
     List<Holder> holdersInFull(long segment) {
         SegmentPage page = page(segment);
         IntList nodes = Objects.requireNonNull(page.holders[cell(page, segment)]).nodes;
@@ -144,6 +166,9 @@ final class ClosedSegments {
         unlist(segment);
         SegmentPage page = page(segment);
         page.lengths[cell(page, segment)] = length;
+        page.setTally(
+                cell(page, segment),
+                new Tally(segment, Math.min(length, tally(segment).bytes()), Tally.INEXACT));
         list(segment, group(nodes), 0);
     }
 
@@ -263,6 +288,11 @@ final class ClosedSegments {
         }
     }
 
+    LongStream ids() {
+        return groups.values().stream()
+                .flatMapToLong(group -> IntStream.range(0, group.size()).mapToLong(group::segment));
+    }
+
     Collection<Holders> groups() {
         return groups.values();
     }
@@ -278,20 +308,15 @@ final class ClosedSegments {
         return nobody == null ? 0 : nobody.size();
     }
 
-    /** The bytes of all segments, however many copies they have. This goes through the whole table. */
+    /** The {@link #keptBytes} of all segments, however many copies they have. This goes through the whole table. */
     long distinctBytes() {
-        return pages.values().stream()
-                .flatMapToLong(
-                        page -> Arrays.stream(page.lengths, 0, page.size()).asLongStream())
-                .sum();
+        return ids().map(this::keptBytes).sum();
     }
 
     /** The same for batches alone. */
     long distinctBatchBytes() {
-        return pages.values().stream()
-                .flatMapToLong(page -> IntStream.range(0, page.size())
-                        .filter(cell -> page.kinds[cell] == Kind.BATCHES.ordinal())
-                        .mapToLong(cell -> page.lengths[cell]))
+        return ids().filter(segment -> get(segment).kind() == Kind.BATCHES)
+                .map(this::keptBytes)
                 .sum();
     }
 
@@ -324,38 +349,11 @@ final class ClosedSegments {
         for (long number : pages.keySet().longStream().sorted().toArray()) {
             SegmentPage page = pages.get(number);
             if (page.encoded == null) {
-                page.encoded = encode(number, page);
+                page.encoded = PageFormat.encode(number, page);
             }
             blocks.add(page.encoded);
         }
         return blocks;
-    }
-
-    /** A row names its holders by their place among those of its page. The first row that has them spells them out. */
-    private static byte[] encode(long number, SegmentPage page) {
-        ByteBuf out = Unpooled.buffer().writeLong(number).writeShort(page.size());
-        List<Holders> named = new ArrayList<>();
-        for (int row = 0; row < SegmentPage.ROWS; row++) {
-            if (page.has(row)) {
-                int cell = page.cell(row);
-                Holders holders = Objects.requireNonNull(page.holders[cell]);
-                out.writeByte(row).writeByte(page.lanes[cell]);
-                if (page.holderBits[cell] == 0) {
-                    out.writeByte(page.kinds[cell]);
-                } else {
-                    out.writeByte(page.kinds[cell] | HAS_BITS).writeShort(page.holderBits[cell]);
-                }
-                out.writeInt(page.lengths[cell]).writeLong(page.marks[cell]);
-                int place = named.indexOf(holders);
-                out.writeByte(place < 0 ? named.size() : place);
-                if (place < 0) {
-                    named.add(holders);
-                    out.writeByte(holders.nodes.size());
-                    holders.nodes.forEach((int node) -> out.writeInt(node));
-                }
-            }
-        }
-        return ByteBufUtil.getBytes(out);
     }
 
     void load(ByteBuf in) {
@@ -369,31 +367,10 @@ final class ClosedSegments {
             heap.clear();
         }
         for (int left = in.readInt(); left > 0; left--) {
-            loadPage(in);
+            int start = in.readerIndex();
+            long number = PageFormat.decode(in, this::group, this::add);
+            pages.get(number).encoded = ByteBufUtil.getBytes(in, start, in.readerIndex() - start);
         }
-    }
-
-    private void loadPage(ByteBuf in) {
-        int start = in.readerIndex();
-        long number = in.readLong();
-        List<Holders> named = new ArrayList<>();
-        for (int rowsLeft = in.readShort(); rowsLeft > 0; rowsLeft--) {
-            long id = (number << SegmentPage.ROW_BITS | in.readUnsignedByte()) << Records.LANE_BITS
-                    | in.readUnsignedByte();
-            int kind = in.readUnsignedByte();
-            int holderBits = (kind & HAS_BITS) == 0 ? 0 : in.readShort();
-            Closed segment = new Closed(id, KINDS[kind & ~HAS_BITS], in.readInt(), in.readLong());
-            int place = in.readUnsignedByte();
-            if (place == named.size()) {
-                IntList nodes = new IntArrayList();
-                for (int left = in.readByte(); left > 0; left--) {
-                    nodes.add(in.readInt());
-                }
-                named.add(group(nodes));
-            }
-            add(segment, named.get(place), holderBits);
-        }
-        pages.get(number).encoded = ByteBufUtil.getBytes(in, start, in.readerIndex() - start);
     }
 
     private Holders group(IntList nodes) {
@@ -430,7 +407,7 @@ final class ClosedSegments {
         if (page.kinds[cell(page, segment)] == Kind.BATCHES.ordinal()) {
             for (Holder holder : holdersInFull(segment)) {
                 (holder.uncounted() || mark(segment) == Closed.PINNED ? uncountedBytes : batchBytes)
-                        .addTo(holder.node(), sign * page.lengths[cell(page, segment)]);
+                        .addTo(holder.node(), sign * keptBytes(segment));
             }
         }
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
 import io.weft.core.catalog.CatalogMessages.AskWanted;
+import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
 import io.weft.core.catalog.CatalogMessages.CopyFound;
 import io.weft.core.catalog.CatalogMessages.CopyMade;
@@ -55,6 +56,7 @@ final class Copies {
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final UncountedCopies uncounted;
+    private final Tallies tallies;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Map<Integer, Member> placed = Map.of();
     private Map<Integer, ?> placedFacts = Map.of();
@@ -71,7 +73,9 @@ final class Copies {
             ClosedSegments closed,
             UnclosedSegments unclosed,
             Retention retention,
-            UncountedCopies uncounted) {
+            UncountedCopies uncounted,
+            Tallies tallies) {
+        this.tallies = tallies;
         this.root = root;
         this.closed = closed;
         this.unclosed = unclosed;
@@ -201,7 +205,8 @@ final class Copies {
             }
         }
         long[] segments = closed.heldBy(node.node(), request.afterSegment(), PAGE_COPIES);
-        return new CopyPage(Arrays.stream(segments).mapToObj(closed::get).toList());
+        List<Closed> page = Arrays.stream(segments).mapToObj(closed::get).toList();
+        return new CopyPage(page, tallies.wasteful(page));
     }
 
     private Done onInventoried(Inventoried command) {

@@ -207,7 +207,7 @@ public final class ExcessWatch {
         return found.stream()
                 .filter(id -> Objects.requireNonNullElse(closed.holders(id), IntList.of())
                         .contains(node))
-                .mapToLong(id -> closed.get(id).length())
+                .mapToLong(closed::keptBytes)
                 .sum();
     }
 

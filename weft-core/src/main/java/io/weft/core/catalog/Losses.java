@@ -112,7 +112,8 @@ public final class Losses {
 
     /** From a command: lists a segment of the archive that the root had forgotten, and that brokers have kept. */
     public void takeBack(GivenUp.Cut copy) {
-        closed.add(new Closed(copy.segment(), SegmentInfo.Kind.ARCHIVE, copy.keptBytes(), 0), holdersOf(copy));
+        Closed segment = new Closed(copy.segment(), SegmentInfo.Kind.ARCHIVE, copy.keptBytes(), 0);
+        closed.add(segment, Tally.whole(segment), holdersOf(copy));
     }
 
     private IntList holdersOf(GivenUp.Cut cut) {

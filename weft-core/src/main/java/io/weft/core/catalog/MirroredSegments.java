@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +38,7 @@ public final class MirroredSegments {
     private final Copies copies;
     private final Retention retention;
     private final Pins pins;
+    private final Tallies tallies;
     private final RecentDeletions deletions;
 
     /** A segment of the primary as far as it is referred to, and the primary's nodes that have it. {@code closedAt} is what retention ages it by. */
@@ -54,7 +54,9 @@ public final class MirroredSegments {
             Copies copies,
             Retention retention,
             Pins pins,
+            Tallies tallies,
             RecentDeletions deletions) {
+        this.tallies = tallies;
         this.deletions = deletions;
         this.root = root;
         this.closed = closed;
@@ -64,14 +66,13 @@ public final class MirroredSegments {
         this.pins = pins;
     }
 
-    /** Hears of each closed segment that is added or dropped, or gets another mark. */
+    /** Hears of each closed segment that is added or dropped, or gets another mark or tally. */
     public void observe(LongConsumer observer) {
         closed.observe(observer);
     }
 
     public LongStream closedIds() {
-        return closed.groups().stream()
-                .flatMapToLong(group -> IntStream.range(0, group.size()).mapToLong(group::segment));
+        return closed.ids();
     }
 
     public boolean isClosed(long segment) {
@@ -92,6 +93,27 @@ public final class MirroredSegments {
                 .map(info ->
                         new Row(unclosed.soFar(info), false, Locator.nodes(info).toIntArray(), Long.MAX_VALUE))
                 .filter(row -> row.segment.length() > 0);
+    }
+
+    /** Those of the rows that hold batches. */
+    public List<Tally> talliesOf(List<Row> rows) {
+        return batches(rows).map(segment -> tallies.of(segment.id())).toList();
+    }
+
+    /** On a standby: the tallies that a cut changes. A primary before format 7 gives none, and its segments count whole. */
+    public List<Tally> differing(List<Row> rows, List<Tally> given) {
+        return (given.isEmpty() ? batches(rows).map(Tally::whole) : given.stream())
+                .filter(tally -> root.view().hasFormat(7) && !tally.equals(tallies.of(tally.segment())))
+                .toList();
+    }
+
+    /** From the command that loads a cut. Until then, what has arrived for it has no position here, and does not count. */
+    public void tally(List<Tally> changed) {
+        changed.forEach(tallies::set);
+    }
+
+    private static Stream<Closed> batches(List<Row> rows) {
+        return rows.stream().map(Row::segment).filter(segment -> segment.kind() == Kind.BATCHES);
     }
 
     /** Each broker's {@code retention.bytes}, the lowest first. */
@@ -193,7 +215,7 @@ public final class MirroredSegments {
             if (unclosed.contains(segment.id()) && row.isClosed) {
                 close(segment, row.closedAt);
             } else if (unclosed.contains(segment.id())) {
-                unclosed.reference(segment.id(), 0, segment.mark());
+                unclosed.order(segment.id(), 0, segment.mark(), 0, Tally.NO_EPOCH);
             } else if (isClosed(segment.id()) && closed.get(segment.id()).mark() == Closed.PINNED) {
                 closed.lift(segment.id(), segment.mark(), row.closedAt);
                 closed.unpin(segment.id(), segment.mark());
@@ -277,11 +299,12 @@ public final class MirroredSegments {
 
     private void close(Closed segment, long closedAt) {
         SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment.id()));
+        Tally tally = root.view().hasFormat(7) ? unclosed.tally(segment.id()) : Tally.whole(segment);
         unclosed.forget(segment.id());
         closed.lift(segment.id(), segment.mark(), closedAt);
         IntList nodes = Locator.nodes(info);
         nodes.removeIf((int node) -> !root.view().members().containsKey(node));
-        closed.add(segment, nodes);
+        closed.add(segment, tally, nodes);
     }
 
     /** A broker that starts checks the copies that are listed for it then. One that has restarted already would never check this one. */

@@ -43,11 +43,11 @@ final class Pins {
     }
 
     /**
-     * How many bytes less a broker would hold if nothing were pinned: its pinned segments below the log's start, and the others as far as
-     * they would put it over its {@code retention.bytes}. Those are not counted, so they keep the start from rising.
+     * How many bytes less a broker would hold if nothing were pinned: its pinned segments below the log's start, what has no position in
+     * the others, and the rest as far as it would put the broker over its {@code retention.bytes}. That is not counted, so it keeps the start from rising.
      */
     long bytesKeptOn(int node) {
-        long trimmed = 0;
+        long freed = 0;
         long toCount = 0;
         for (Long2ObjectMap.Entry<Pinned> pin : pinned.long2ObjectEntrySet()) {
             long segment = pin.getLongKey();
@@ -55,14 +55,27 @@ final class Pins {
             if (holders == null || !holders.contains(node)) {
                 continue;
             }
-            if (isTrimmed(pin.getValue())) {
-                trimmed += closed.get(segment).length();
-            } else if (!closed.holdersInFull(segment).get(holders.indexOf(node)).uncounted()) {
-                toCount += closed.get(segment).length();
+            int staying = isTrimmed(pin.getValue()) ? 0 : stayingBytes(segment);
+            freed += closed.get(segment).length() - staying;
+            if (!closed.holdersInFull(segment).get(holders.indexOf(node)).uncounted()) {
+                toCount += staying;
             }
         }
         long belowLimit = Math.max(0, retention.limitOf(node) - closed.batchBytesOn(node));
-        return trimmed + Math.max(0, toCount - belowLimit);
+        return freed + Math.max(0, toCount - belowLimit);
+    }
+
+    int size() {
+        return pinned.size();
+    }
+
+    /** How many closed ones a broker holds. */
+    long heldBy(int node) {
+        return pinned.keySet()
+                .longStream()
+                .mapToObj(closed::holders)
+                .filter(holders -> holders != null && holders.contains(node))
+                .count();
     }
 
     void pin(long segment) {
@@ -118,6 +131,12 @@ final class Pins {
             pin.mark = in.readLong();
             pin.closedAt = in.readLong();
         }
+    }
+
+    /** Only an exact tally lets a copy be thinned. */
+    private int stayingBytes(long segment) {
+        Tally tally = closed.tally(segment);
+        return tally.isExact() ? tally.bytes() : closed.get(segment).length();
     }
 
     private boolean isTrimmed(Pinned pin) {

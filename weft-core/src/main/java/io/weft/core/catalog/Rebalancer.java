@@ -166,7 +166,8 @@ final class Rebalancer {
         Map<Integer, Broker> brokers = new LinkedHashMap<>();
         all.forEach(room -> brokers.put(room.broker().id(), new Broker(room)));
         for (Order order : orders.underWay) {
-            int bytes = order.segment().length();
+            long id = order.segment().id();
+            int bytes = closed.holders(id) == null ? 0 : closed.keptBytes(id);
             Optional.ofNullable(brokers.get(order.replaces())).ifPresent(source -> source.onMove(-bytes));
             Optional.ofNullable(brokers.get(order.target().id())).ifPresent(target -> target.onMove(bytes));
         }
@@ -225,8 +226,9 @@ final class Rebalancer {
             boolean frees = (segment.kind() == Kind.BATCHES && segment.mark() >= due)
                     || (segment.kind() == Kind.ARCHIVE && source.diskBound);
             if (frees && !moving.contains(segment.id())) {
+                int bytes = closed.keptBytes(segment.id());
                 Broker target = fit.stream()
-                        .filter(each -> source.gainsFrom(each, segment.length()))
+                        .filter(each -> source.gainsFrom(each, bytes))
                         .max(merit)
                         .filter(best -> closed.groups().size() < MOST_GROUPS || isKnown(group, source, best))
                         .orElse(null);
@@ -234,8 +236,8 @@ final class Rebalancer {
                     return;
                 }
                 moving.add(segment.id());
-                source.onMove(-segment.length());
-                target.onMove(segment.length());
+                source.onMove(-bytes);
+                target.onMove(bytes);
                 orders.send(new Order(target.member, group, segment, source.member.id()), () -> {});
             }
         }

@@ -4,7 +4,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last segments that were deleted by id. No floor tells brokers of those, so they ask what has gone since they last asked. This is
+ * The last segments that were deleted by id, or found to have dead bytes. No floor tells brokers of those, so they ask what has gone since they last asked. This is
  * no part of the replicated state: after a change of leader, or if it is too far behind, a broker asks about each segment that it holds.
  */
 final class RecentDeletions {

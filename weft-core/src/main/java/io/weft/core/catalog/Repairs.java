@@ -346,7 +346,9 @@ final class Repairs {
     }
 
     private boolean isWithin(int limits, Member member, Closed segment) {
-        long bytes = closed.batchBytesOn(member.id()) + closed.uncountedBytesOn(member.id()) + segment.length();
+        long bytes = closed.batchBytesOn(member.id())
+                + closed.uncountedBytesOn(member.id())
+                + closed.keptBytes(segment.id());
         return segment.kind() != Kind.BATCHES || bytes / limits <= retention.limitOf(member.id());
     }
 

@@ -177,7 +177,7 @@ public final class Retention {
         excess.values().removeIf(bytes -> bytes <= 0);
         return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
             boolean needed = !excess.isEmpty();
-            long length = closed.get(segment).length();
+            long length = closed.keptBytes(segment);
             closed.holdersInFull(segment).stream()
                     .filter(holder -> !holder.uncounted())
                     .forEach(holder -> excess.computeIfPresent(
@@ -196,7 +196,7 @@ public final class Retention {
         };
         return endOf(closed.oldestWhile(Kind.BATCHES, MAX_TRIMMED_AT_ONCE, segment -> {
             boolean needed = excess[0] > 0;
-            excess[0] -= closed.get(segment).length() * (root.faults() + 1.0);
+            excess[0] -= closed.keptBytes(segment) * (root.faults() + 1.0);
             return needed;
         }));
     }
@@ -247,6 +247,11 @@ public final class Retention {
 
     void forget(int node) {
         limitBytes.remove(node);
+    }
+
+    /** Whether retention would keep a broker below so many bytes, or may. */
+    boolean bounds(int node, long bytes) {
+        return limitOf(node) < bytes || inForce().get(StoreSettings.RETENTION_TIME) != Setting.UNLIMITED;
     }
 
     long limitOf(int node) {

@@ -11,13 +11,15 @@ final class SegmentPage {
     static final int ROW_BITS = 8;
     static final int ROWS = 1 << ROW_BITS;
 
-    private static final int CELL_BYTES = 20;
+    private static final int CELL_BYTES = 32;
 
     /** The headers of its arrays, and its place in the table. */
     private static final int FIXED_BYTES = 256;
 
     long[] marks = {};
     int[] lengths = {};
+    int[] orderedBytes = {};
+    long[] firstEpochs = {};
     byte[] kinds = {};
     byte[] lanes = {};
 
@@ -66,6 +68,12 @@ final class SegmentPage {
         return cell;
     }
 
+    void setTally(int cell, Tally tally) {
+        orderedBytes[cell] = tally.bytes();
+        firstEpochs[cell] = tally.firstEpoch();
+        encoded = null;
+    }
+
     /** The row must exist. */
     void delete(int row) {
         int cell = cell(row);
@@ -78,7 +86,8 @@ final class SegmentPage {
     }
 
     private void shift(int from, int to) {
-        for (Object column : new Object[] {marks, lengths, kinds, lanes, holders, holderBits}) {
+        for (Object column :
+                new Object[] {marks, lengths, orderedBytes, firstEpochs, kinds, lanes, holders, holderBits}) {
             System.arraycopy(column, from, column, to, size - from);
         }
     }
@@ -87,6 +96,8 @@ final class SegmentPage {
         int length = Math.min(ROWS, cells + cells / 2);
         marks = Arrays.copyOf(marks, length);
         lengths = Arrays.copyOf(lengths, length);
+        orderedBytes = Arrays.copyOf(orderedBytes, length);
+        firstEpochs = Arrays.copyOf(firstEpochs, length);
         kinds = Arrays.copyOf(kinds, length);
         lanes = Arrays.copyOf(lanes, length);
         holders = Arrays.copyOf(holders, length);

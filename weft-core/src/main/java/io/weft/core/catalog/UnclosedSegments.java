@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 
 /**
  * Opens and closes segments, and tracks the highest reference to each in between.
@@ -29,10 +28,14 @@ import java.util.function.BiConsumer;
  */
 final class UnclosedSegments {
     private final RootState root;
-    private final BiConsumer<SegmentInfo, Closed> onClosed;
+    private final Listener onClosed;
     private final Long2ObjectLinkedOpenHashMap<Progress> progress = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2LongOpenHashMap byTag = new Long2LongOpenHashMap();
     private final ArrayDeque<Closing> closing = new ArrayDeque<>();
+
+    interface Listener {
+        void onClosed(SegmentInfo info, Closed referred, Tally tally);
+    }
 
     private record Closing(long segment, long viewVersion) {}
 
@@ -40,6 +43,8 @@ final class UnclosedSegments {
         final long tag;
         int length;
         long mark;
+        int orderedBytes;
+        long firstEpoch = Tally.NO_EPOCH;
 
         Progress(long tag, int length, long mark) {
             this.tag = tag;
@@ -48,7 +53,7 @@ final class UnclosedSegments {
         }
     }
 
-    UnclosedSegments(RootState root, BiConsumer<SegmentInfo, Closed> onClosed) {
+    UnclosedSegments(RootState root, Listener onClosed) {
         this.root = root;
         this.onClosed = onClosed;
     }
@@ -90,13 +95,36 @@ final class UnclosedSegments {
         return new Closed(info.id(), info.kind(), known.length, known.mark);
     }
 
+    /** For a reference that does not say its bytes, so all that it adds to the length is tallied. */
     boolean reference(long segment, int end, long mark) {
+        Progress known = progress.get(segment);
+        return known != null && order(segment, end, mark, Math.max(0, end - known.length), Tally.INEXACT);
+    }
+
+    /** A reference to batches of so many bytes, which an epoch orders. For staged ones that is 0 and {@link Tally#NO_EPOCH}. */
+    boolean order(long segment, int end, long mark, int bytes, long epoch) {
         Progress known = progress.get(segment);
         if (known != null) {
             known.length = Math.max(known.length, end);
             known.mark = Math.max(known.mark, mark);
+            known.orderedBytes += bytes;
+            known.firstEpoch = Math.min(known.firstEpoch, epoch);
         }
         return known != null;
+    }
+
+    /** The segment must be unclosed. */
+    Tally tally(long segment) {
+        Progress known = progress.get(segment);
+        return root.view().hasFormat(7)
+                ? new Tally(segment, known.orderedBytes, known.firstEpoch)
+                : new Tally(segment, known.length, Tally.INEXACT);
+    }
+
+    void setTally(Tally tally) {
+        Progress known = progress.get(tally.segment());
+        known.orderedBytes = tally.bytes();
+        known.firstEpoch = tally.firstEpoch();
     }
 
     void startClosing(long segment) {
@@ -133,9 +161,11 @@ final class UnclosedSegments {
         }
     }
 
-    /** On a standby: opens a segment of the primary, or says how much of it these replicas have. Nobody writes it here. */
+    /** On a standby: opens a segment of the primary, or says how much of it these replicas have. Nobody writes it here, and only a cut tallies it. */
     void mirror(Closed segment, List<Replica> replicas) {
+        Tally tally = contains(segment.id()) ? tally(segment.id()) : Tally.none(segment.id());
         progress.put(segment.id(), new Progress(segment.id(), segment.length(), segment.mark()));
+        setTally(tally);
         SegmentInfo info = new SegmentInfo(segment.id(), segment.kind(), new Replica(0, 0), replicas, false);
         if (!info.equals(root.view().unclosedSegments().get(segment.id()))) {
             root.change(new ViewChange.SegmentSet(info));
@@ -180,6 +210,16 @@ final class UnclosedSegments {
         }
     }
 
+    /** From format 7 on. */
+    void saveTallies(ByteBuf out) {
+        progress.values().forEach(known -> out.writeInt(known.orderedBytes).writeLong(known.firstEpoch));
+    }
+
+    /** After {@link #load}. */
+    void loadTallies(ByteBuf in) {
+        progress.keySet().forEach((long id) -> setTally(new Tally(id, in.readInt(), in.readLong())));
+    }
+
     private void track(long segment, Progress known) {
         progress.put(segment, known);
         byTag.put(known.tag, segment);
@@ -188,8 +228,9 @@ final class UnclosedSegments {
     private void close(long segment) {
         SegmentInfo info = Objects.requireNonNull(root.view().unclosedSegments().get(segment));
         Closed referred = soFar(info);
+        Tally tally = tally(segment);
         forget(segment);
-        onClosed.accept(info, referred);
+        onClosed.onClosed(info, referred, tally);
     }
 
     private boolean isUp(Replica replica) {

@@ -1,7 +1,6 @@
 package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CountCopies;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
@@ -120,10 +119,9 @@ final class UncountedCopies {
     }
 
     private boolean leaves(long segment, int node, long roomBytes) {
-        Closed copy = closed.get(segment);
-        return copy.kind() != Kind.BATCHES
+        return closed.get(segment).kind() != Kind.BATCHES
                 || retention.limitOf(node) == Setting.UNLIMITED
-                || room(node) - copy.length() >= roomBytes;
+                || room(node) - closed.keptBytes(segment) >= roomBytes;
     }
 
     private long room(int node) {

@@ -13,6 +13,7 @@ public final class Proposal extends SliceCursor {
     private int start;
     private int bodyEnd;
     private int segments;
+    private int numbers;
 
     /** Checks the proposal that a buffer has next, moves to it, and takes its bytes off the buffer. */
     public Proposal read(ByteBuf in) {
@@ -21,8 +22,11 @@ public final class Proposal extends SliceCursor {
         bodyEnd = readBody(in, start + HEADER_BYTES);
         int segmentsAt = requireBytes(in, bodyEnd, Long.BYTES + Integer.BYTES);
         segments = in.getInt(segmentsAt - Integer.BYTES);
-        in.readerIndex(requireBytes(in, segmentsAt, Integer.BYTES + (long) segments * (Long.BYTES + Integer.BYTES)));
-        require(in.getInt(segmentAt(segments)) == segments, "a proposal needs one end for each segment");
+        require(segments >= 0, "a negative count of segments");
+        int numbersAt = requireBytes(in, segmentsAt, Integer.BYTES + (long) segments * Long.BYTES);
+        numbers = in.getInt(numbersAt - Integer.BYTES);
+        require(numbers == segments || hasOrderedBytes(), "a proposal needs one end for each segment");
+        in.readerIndex(requireBytes(in, numbersAt, (long) numbers * Integer.BYTES));
         return this;
     }
 
@@ -57,6 +61,16 @@ public final class Proposal extends SliceCursor {
 
     public int segmentEnd(int number) {
         return bytes.getInt(segmentAt(segments) + Integer.BYTES * (1 + number));
+    }
+
+    /** Whether its shard knew of format 7. */
+    public boolean hasOrderedBytes() {
+        return numbers == 2 * segments;
+    }
+
+    /** How many bytes of a segment the slice gives positions, if it {@link #hasOrderedBytes}. */
+    public int orderedBytes(int number) {
+        return segmentEnd(segments + number);
     }
 
     private int segmentAt(int number) {

@@ -13,7 +13,7 @@ import io.weft.protocol.wire.Tag;
  *
  * @param viewVersion the shard promises that no later slice refers to a segment that is closing in this view
  * @param segments the batch segments that the slice refers to
- * @param segmentEnds for each of them, the highest end offset that the slice refers to, or another of the {@link SegmentUses}
+ * @param segmentEnds for each of them, the highest end offset that the slice refers to, or another of the {@link SegmentUses}, which may be followed by their bytes
  */
 @Tag(0x50CBC49E)
 public record Propose(

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  *
  * <p>A use from 0 up is the highest end of the batches that get positions. The others are for transactions, from format 6 on:
  * {@link #PIN}, {@link #UNPIN}, or the negated end of a staged batch, which is stored and has no position.
+ *
+ * <p>From format 7 on, the array of uses goes on with as many numbers again: the bytes that each use gives a position.
  */
 public final class SegmentUses {
     /** One more open transaction has batches in the segment. */
@@ -17,7 +19,11 @@ public final class SegmentUses {
 
     public static final int UNPIN = -2;
 
-    private final Long2IntLinkedOpenHashMap orderedEnds = new Long2IntLinkedOpenHashMap();
+    /** By segment: its place in the next two. */
+    private final Long2IntLinkedOpenHashMap ordered = new Long2IntLinkedOpenHashMap();
+
+    private final IntArrayList orderedEnds = new IntArrayList();
+    private final IntArrayList orderedBytes = new IntArrayList();
     private final Long2IntLinkedOpenHashMap stagedEnds = new Long2IntLinkedOpenHashMap();
     private final LongArrayList pinSegments = new LongArrayList();
     private final IntArrayList pinSteps = new IntArrayList();
@@ -28,11 +34,18 @@ public final class SegmentUses {
     }
 
     public void order(OrderedBatch batch) {
-        raise(orderedEnds, batch);
+        int at = ordered.getOrDefault(batch.segment, orderedEnds.size());
+        if (at == orderedEnds.size()) {
+            ordered.put(batch.segment, at);
+            orderedEnds.add(0);
+            orderedBytes.add(0);
+        }
+        orderedEnds.set(at, Math.max(orderedEnds.getInt(at), batch.offset + batch.length));
+        orderedBytes.set(at, orderedBytes.getInt(at) + batch.length + batch.digest.rowsBytes());
     }
 
     public void stage(OrderedBatch batch) {
-        raise(stagedEnds, batch);
+        stagedEnds.mergeInt(batch.segment, batch.offset + batch.length, Math::max);
     }
 
     public void pin(long segment) {
@@ -47,7 +60,7 @@ public final class SegmentUses {
 
     public long[] segments() {
         long[] all = new long[size()];
-        orderedEnds.keySet().toArray(all);
+        ordered.keySet().toArray(all);
         int at = orderedEnds.size();
         for (long segment : stagedEnds.keySet().toLongArray()) {
             all[at++] = segment;
@@ -56,10 +69,13 @@ public final class SegmentUses {
         return all;
     }
 
-    /** One for each of the {@link #segments}. */
-    public int[] uses() {
-        int[] all = new int[size()];
-        orderedEnds.values().toArray(all);
+    /** One for each of the {@link #segments}, and then their bytes if the root knows of those. */
+    public int[] uses(boolean withBytes) {
+        int[] all = new int[withBytes ? 2 * size() : size()];
+        orderedEnds.getElements(0, all, 0, orderedEnds.size());
+        if (withBytes) {
+            orderedBytes.getElements(0, all, size(), orderedBytes.size());
+        }
         int at = orderedEnds.size();
         for (int end : stagedEnds.values().toIntArray()) {
             all[at++] = -end;
@@ -69,7 +85,9 @@ public final class SegmentUses {
     }
 
     public void clear() {
+        ordered.clear();
         orderedEnds.clear();
+        orderedBytes.clear();
         stagedEnds.clear();
         pinSegments.clear();
         pinSteps.clear();
@@ -77,12 +95,5 @@ public final class SegmentUses {
 
     private int size() {
         return orderedEnds.size() + stagedEnds.size() + pinSegments.size();
-    }
-
-    private static void raise(Long2IntLinkedOpenHashMap ends, OrderedBatch batch) {
-        int end = batch.offset + batch.length;
-        if (ends.get(batch.segment) < end) {
-            ends.put(batch.segment, end);
-        }
     }
 }

@@ -11,6 +11,7 @@ import io.weft.core.host.Steps;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.store.SegmentStore;
+import io.weft.protocol.index.Fillers;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
@@ -87,11 +88,14 @@ final class CopySample {
                         thrown == null ? compareStart(segment, theirs, hasBatches) : Finding.NOTHING);
     }
 
-    /** A record's header has its length and checksum. A copy that is damaged or unreadable says nothing. */
+    /** A record's header has its length and checksum. A copy that is damaged or unreadable says nothing, and neither does a filler. */
     private Finding compareStart(long segment, ByteBuf theirs, boolean hasBatches) {
         try (Disk.Reader file = store.readMedium(segment)) {
             ByteBuf header = Unpooled.buffer(Records.HEADER_BYTES);
             file.read(0, header, Records.HEADER_BYTES);
+            if (Fillers.isAt(theirs, theirs.readerIndex()) || beginsWithFiller(file, segment)) {
+                return Finding.NOTHING;
+            }
             if (header.equals(theirs.slice(0, Records.HEADER_BYTES))) {
                 return hasBatches ? Finding.OWN : Finding.NOTHING;
             }
@@ -101,6 +105,11 @@ final class CopySample {
         } catch (IOException e) {
             return Finding.NOTHING;
         }
+    }
+
+    private static boolean beginsWithFiller(Disk.Reader file, long segment) throws IOException {
+        ByteBuf run = Unpooled.buffer();
+        return Fillers.isAt(run.writerIndex(StoredRecords.readRun(file, run, segment, 0, Records.MAX_BYTES)), 0);
     }
 
     private static long[] spread(long[] segments, int most) {

@@ -7,9 +7,11 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.wire.Done;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.Objects;
 
 /**
  * Checks copies as the medium has them, since the page cache can hide damage until the power is cut. Its calls block, so
@@ -33,7 +35,10 @@ public final class CopyChecker {
      * @throws IOException if no file can be opened now, which says nothing about the copy
      */
     int check(long segment, int length, int offset) throws IOException {
-        return blamingTheFile(segment, () -> checkOnce(segment, length, offset), BAD);
+        SegmentStore.CopyState read = store.find(segment);
+        int reached = blamingTheFile(segment, () -> checkOnce(segment, length, offset), BAD);
+        boolean isReplaced = !Objects.equals(read, store.find(segment));
+        return reached == BAD && isReplaced ? check(segment, length, offset) : reached;
     }
 
     /** A failure is the file's own if it comes again after the disk has been found working, and the process to have handles. */

@@ -11,12 +11,14 @@ import io.weft.core.catalog.CatalogMessages.Fates;
 import io.weft.core.catalog.CatalogMessages.Inventoried;
 import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Turn;
+import io.weft.core.catalog.Tally;
 import io.weft.core.context.Cluster;
 import io.weft.core.history.Rollback;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
+import io.weft.core.store.SegmentStore;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Tree;
@@ -78,6 +80,7 @@ public final class CopyManager {
     /** Those that have been claimed since fates were last asked for. A standby copies again some that failing back has made gone. */
     private final LongLinkedOpenHashSet claimedSinceAsking = new LongLinkedOpenHashSet();
 
+    private Consumer<Tally> onWasteful = tally -> {};
     private Replica self = new Replica(0, 0);
     private long turns;
     /** The last segment that the inventory has covered. */
@@ -127,6 +130,10 @@ public final class CopyManager {
 
     UnclosedCopies unclosed() {
         return unclosed;
+    }
+
+    public void onWasteful(Consumer<Tally> listener) {
+        onWasteful = listener;
     }
 
     boolean isInventoried() {
@@ -241,7 +248,7 @@ public final class CopyManager {
         } else if (!inventoried) {
             ask(
                     new AskCopies(self, inventoryAt),
-                    page -> confirm(view, !page.copies().isEmpty(), () -> onInventoryPage(page.copies())));
+                    page -> confirm(view, !page.copies().isEmpty(), () -> onInventoryPage(page)));
         } else if (!unlisted.isEmpty()
                 && nowNs - nextShedNs >= 0
                 && !cluster.self().departing()) {
@@ -267,14 +274,15 @@ public final class CopyManager {
         }
     }
 
-    private void onInventoryPage(List<Closed> copies) {
+    private void onInventoryPage(CatalogMessages.CopyPage page) {
+        List<Closed> copies = page.copies();
         if (copies.isEmpty()) {
             ask(new Inventoried(nextTurn(), retentionBytes, store.failedDisks()), done -> {
                 inventoried = true;
                 step();
             });
         } else {
-            seal(copies, () -> {
+            seal(copies, page.wasteful(), () -> {
                 inventoryAt = copies.get(copies.size() - 1).id();
                 step();
             });
@@ -299,11 +307,19 @@ public final class CopyManager {
             listed.remove(segment);
             unlisted.add(segment);
         }
-        delete(gone.toLongArray(), asked, kept.needed(fates.gone()), () -> seal(fates.listed(), () -> busy = false));
+        delete(
+                gone.toLongArray(),
+                asked,
+                kept.needed(fates.gone()),
+                () -> seal(fates.listed(), fates.wasteful(), () -> busy = false));
     }
 
     /** This is only a hint, after which it asks for those segments' fates. */
     private void onDeletions(CatalogMessages.Deletions news) {
+        if (!news.complete() && deletions != null && deletions.leaderTerm() == news.mark().leaderTerm()) {
+            // More have changed at once than the leader remembers, as with a standby's first cut.
+            Arrays.stream(listed.of(Kind.BATCHES)).forEach(this::reconsider);
+        }
         deletions = news.mark();
         Arrays.stream(news.complete() ? news.segments() : listed.of(Kind.ARCHIVE))
                 .forEach(this::reconsider);
@@ -384,7 +400,7 @@ public final class CopyManager {
                 failure -> otherwise.run());
     }
 
-    private void seal(List<Closed> segments, Runnable next) {
+    private void seal(List<Closed> segments, List<Tally> wasteful, Runnable next) {
         LongPredicate keepsTail = kept.needed(segments.stream()
                 .filter(segment -> segment.kind() == Kind.CHECKPOINTS)
                 .mapToLong(Closed::id)
@@ -403,7 +419,8 @@ public final class CopyManager {
                         Closed segment = segments.get(i);
                         unsettled.remove(segment.id());
                         if (whole[i]) {
-                            listed.add(segment);
+                            SegmentStore.CopyState copy = store.find(segment.id());
+                            listed.add(segment, copy == null ? 0 : copy.fillerBytes());
                             if (segment.kind() == Kind.BATCHES) {
                                 store.onBatches(segment.id(), cluster.loop().nowNs());
                             }
@@ -411,6 +428,7 @@ public final class CopyManager {
                             missing.add(segment.id());
                         }
                     }
+                    wasteful.forEach(onWasteful);
                     next.run();
                 });
     }

@@ -2,6 +2,7 @@ package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.segment.SegmentInfo.Kind;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,6 +17,9 @@ final class HeldSegments {
     private final Long2ObjectSortedMap<Closed> byId = new Long2ObjectAVLTreeMap<>();
     private final NavigableSet<Closed> byMark = new TreeSet<>(
             Comparator.comparing(Closed::kind).thenComparingLong(Closed::mark).thenComparingLong(Closed::id));
+    /** Of the copies that have been thinned. The sums leave them out. */
+    private final Long2IntOpenHashMap fillerBytes = new Long2IntOpenHashMap();
+
     private long batchBytes;
     private long bytes;
 
@@ -27,25 +31,41 @@ final class HeldSegments {
         return batchBytes;
     }
 
-    void add(Closed segment) {
+    /** What a copy takes on the disk, or 0 if it is not held. */
+    int storedBytes(long segment) {
+        Closed held = byId.get(segment);
+        return held == null ? 0 : Math.max(0, held.length() - fillerBytes.get(segment));
+    }
+
+    void add(Closed segment, int thinnedBytes) {
         remove(segment.id());
-        batchBytes += segment.kind() == Kind.BATCHES ? segment.length() : 0;
-        bytes += segment.length();
         byId.put(segment.id(), segment);
         byMark.add(segment);
+        if (thinnedBytes > 0) {
+            fillerBytes.put(segment.id(), thinnedBytes);
+        }
+        count(segment, 1);
     }
 
     void remove(long segment) {
-        Closed removed = byId.remove(segment);
+        Closed removed = byId.get(segment);
         if (removed != null) {
+            count(removed, -1);
+            byId.remove(segment);
             byMark.remove(removed);
-            bytes -= removed.length();
-            batchBytes -= removed.kind() == Kind.BATCHES ? removed.length() : 0;
+            fillerBytes.remove(segment);
         }
+    }
+
+    private void count(Closed segment, long sign) {
+        long change = sign * storedBytes(segment.id());
+        bytes += change;
+        batchBytes += segment.kind() == Kind.BATCHES ? change : 0;
     }
 
     void clear() {
         byId.clear();
+        fillerBytes.clear();
         batchBytes = 0;
         bytes = 0;
         byMark.clear();

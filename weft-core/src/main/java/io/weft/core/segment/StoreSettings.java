@@ -21,7 +21,7 @@ public final class StoreSettings {
             "unlimited",
             1,
             Setting.UNLIMITED,
-            "The oldest messages are trimmed once a broker holds more than this in closed segments");
+            "The oldest messages are trimmed once a broker holds more than this of them in closed segments");
     public static final Setting<Long> RETENTION_TIME = Setting.duration(
             "retention.time", "unlimited", "Messages are trimmed at this age, counted while the cluster runs");
     public static final Setting<Long> RESERVED_BYTES = Setting.bytes(

@@ -287,7 +287,7 @@ final class Slices {
                 bytes,
                 segments.viewVersion(),
                 uses.segments(),
-                uses.uses(),
+                uses.uses(cluster.view().hasFormat(7)),
                 answers,
                 waiters.isEmpty() ? List.of() : List.copyOf(waiters),
                 loop.nowNs());

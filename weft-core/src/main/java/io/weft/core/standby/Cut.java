@@ -1,11 +1,13 @@
 package io.weft.core.standby;
 
 import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.catalog.Tally;
 import io.weft.core.history.LeaderTerms;
 import io.weft.core.root.Mirror;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.List;
  * @param rows the unclosed segments, and the closed ones that have changed
  * @param gone the closed segments that have been dropped
  * @param brokers those that the rows name, if they are up
+ * @param tallies those of the rows that hold batches
  */
 @Sized
 record Cut(
@@ -37,7 +40,8 @@ record Cut(
         byte[] rules,
         List<Row> rows,
         long[] gone,
-        List<Broker> brokers) {
+        List<Broker> brokers,
+        @Added List<Tally> tallies) {
     /** Names a cut, and the primary's view at that moment. */
     @Sized
     record Mark(long ticket, long leaderTerm, long version) {
@@ -65,9 +69,9 @@ record Cut(
     }
 
     /** With only what the standby's root must still do to its segments. */
-    Cut toLoad(List<Row> differing, long[] dropped) {
+    Cut toLoad(List<Row> differing, long[] dropped, List<Tally> changed) {
         return new Cut(
                 mark, base, isLast, primary, wantedEnd, keeping, counters, facts, parts, epochs, rules, differing,
-                dropped, List.of());
+                dropped, List.of(), changed);
     }
 }

@@ -214,7 +214,8 @@ final class CutFollower {
                 .filter(id -> !listed.contains(id))
                 .toArray();
         List<Row> differing = cut.rows().stream().filter(pair.segments::differs).toList();
-        byte[] bytes = Wire.toBytes(Cut.class, cut.toLoad(differing, gone));
+        byte[] bytes = Wire.toBytes(
+                Cut.class, cut.toLoad(differing, gone, pair.segments.differing(cut.rows(), cut.tallies())));
         List<Integer> offsets = Stream.iterate(
                         0, offset -> offset < bytes.length, offset -> offset + CutSource.PAGE_BYTES)
                 .toList();

@@ -345,7 +345,8 @@ final class CutSource {
                         Arrays.stream(ids)
                                 .filter(id -> !pair.segments.isClosed(id))
                                 .toArray(),
-                        Cut.Broker.allOf(rows, root.view())));
+                        Cut.Broker.allOf(rows, root.view()),
+                        pair.segments.talliesOf(rows)));
         taken.keySet().retainAll(Set.of(ask.loaded().ticket()));
         taken.put(
                 latestTicket,

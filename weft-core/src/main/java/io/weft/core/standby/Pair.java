@@ -345,6 +345,7 @@ final class Pair {
                 root.change(fact);
             }
         }
+        segments.tally(cut.tallies());
         segments.load(cut.rules(), cut.rows(), cut.gone());
         mirror.load(cut.counters(), cut.parts());
         epochs.loadCut(cut.epochs());

@@ -31,6 +31,9 @@ final class Copy implements SegmentStore.CopyState {
     @Nullable
     String possibleName;
 
+    /** What its file leaves out, if that is thin. Such a file is whole from the start, and keeps its name. */
+    volatile int fillerBytes;
+
     volatile boolean removed;
 
     /** The length up to which it has been read back intact, while it had {@link Rivals}. */
@@ -88,6 +91,11 @@ final class Copy implements SegmentStore.CopyState {
     @Override
     public int readableBytes() {
         return readableBytes;
+    }
+
+    @Override
+    public int fillerBytes() {
+        return fillerBytes;
     }
 
     @Override

@@ -84,7 +84,7 @@ final class CopyFiles {
                     table.spans(copy).stream().mapToInt(CopySpan::end).max().orElse(length);
             keptBytes = Math.max(Math.max(length, logEnd), storedBytes(copy));
         }
-        if (name == null) {
+        if (name == null || copy.fillerBytes > 0) {
             table.seal(copy, length, keptBytes);
         } else {
             try (Disk.File file = openToWrite(copy)) {
@@ -118,7 +118,7 @@ final class CopyFiles {
         synchronized (copy) {
             try {
                 String before = presentName(copy);
-                if (before != null && !before.equals(name) && !copy.mayHaveHoles) {
+                if (before != null && !before.equals(name) && !copy.mayHaveHoles && copy.fillerBytes == 0) {
                     deletions.callOff(name);
                     copy.possibleName = name;
                     folder.rename(before, name);
@@ -164,6 +164,9 @@ final class CopyFiles {
 
     private int storedBytes(Copy copy) throws IOException {
         try (Disk.File file = copy.open(folder::openExisting)) {
+            if (file != null && copy.fillerBytes > 0) {
+                return new ThinReader(file, copy.segment).length();
+            }
             return file == null ? 0 : (int) Math.min(Integer.MAX_VALUE, file.size() - SegmentFiles.HEADER_BYTES);
         } catch (FileNotFoundException e) {
             return 0;

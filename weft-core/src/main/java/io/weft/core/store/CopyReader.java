@@ -30,6 +30,9 @@ final class CopyReader implements Disk.Reader {
     private final boolean fromMedium;
     private Disk.@Nullable Reader file;
 
+    /** For {@link #file}, if that is thin. */
+    private @Nullable ThinReader thin;
+
     /** The extent that {@link #file} is of, or null for the copy's own file. */
     private @Nullable Extent opened;
 
@@ -96,6 +99,7 @@ final class CopyReader implements Disk.Reader {
     public void close() throws IOException {
         Disk.Reader open = file;
         file = null;
+        thin = null;
         if (open != null) {
             open.close();
         }
@@ -109,6 +113,11 @@ final class CopyReader implements Disk.Reader {
         }
         // A deleted copy has lost its spans, and its file has holes where they were.
         if (file == null || copy.removed) {
+            return;
+        }
+        if (copy.fillerBytes > 0) {
+            thin = thin != null ? thin : new ThinReader(file, copy.segment);
+            thin.read(from, to, into);
             return;
         }
         if (route == Route.CACHED) {

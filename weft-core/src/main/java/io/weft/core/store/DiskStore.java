@@ -66,8 +66,7 @@ public final class DiskStore implements SegmentStore {
         this.files = new CopyFiles(folder, table, mark, deletions);
         this.lastFileNumber = new AtomicLong(
                 Stream.concat(names.stream(), JournalReplay.owners(folder, names).byName().keySet().stream())
-                        .filter(SegmentFiles::isOpenName)
-                        .mapToLong(SegmentFiles::number)
+                        .mapToLong(SegmentFiles::fileNumber)
                         .max()
                         .orElse(0));
         this.scan = new FolderScan(folder, table);
@@ -241,7 +240,7 @@ public final class DiskStore implements SegmentStore {
     public Import beginImport(long segment, Use use) throws IOException {
         mark.keep();
         try {
-            return new FileImport(segment, use, SegmentFiles.openName(lastFileNumber.incrementAndGet()));
+            return new FileImport(segment, use, lastFileNumber.incrementAndGet());
         } catch (IOException e) {
             health.doubt();
             throw e;
@@ -345,21 +344,24 @@ public final class DiskStore implements SegmentStore {
     private final class FileImport implements Import {
         private final long segment;
         private final Use use;
-        private final String name;
+        private final long number;
         private final Disk.File file;
+        private final ThinWriter writer;
 
-        FileImport(long segment, Use use, String name) throws IOException {
+        FileImport(long segment, Use use, long number) throws IOException {
             this.segment = segment;
             this.use = use;
-            this.name = name;
-            this.file = folder.open(name);
+            this.number = number;
+            this.file = folder.open(SegmentFiles.openName(number));
+            this.writer = new ThinWriter(file, segment);
         }
 
         @Override
         public void write(int offset, ByteBuf records) throws IOException {
-            space.claim(records.readableBytes(), use);
+            ThinWriter.Packed packed = writer.pack(offset, records);
+            space.claim(packed.bytes().readableBytes(), use);
             try {
-                file.write((long) SegmentFiles.HEADER_BYTES + offset, records);
+                file.write(packed.position(), packed.bytes());
             } catch (IOException e) {
                 health.doubt();
                 throw e;
@@ -374,11 +376,16 @@ public final class DiskStore implements SegmentStore {
         @Override
         public void finish(int length) throws IOException {
             Copy copy = new Copy(segment, true);
-            copy.fileName = name;
+            copy.fileName = SegmentFiles.openName(number);
+            copy.fillerBytes = writer.fillerBytes();
             copy.readableBytes = length;
             try (file) {
-                file.write(0, SegmentFiles.header(segment));
+                writer.finish(length);
                 file.sync();
+                if (copy.fillerBytes > 0) {
+                    folder.rename(SegmentFiles.openName(number), thinName());
+                    copy.fileName = thinName();
+                }
             } catch (IOException e) {
                 abandon();
                 throw e;
@@ -391,7 +398,14 @@ public final class DiskStore implements SegmentStore {
         @Override
         public void abandon() {
             StoreFiles.close(file);
-            deletions.delete(name);
+            deletions.delete(SegmentFiles.openName(number));
+            if (writer.fillerBytes() > 0) {
+                deletions.delete(thinName());
+            }
+        }
+
+        private String thinName() {
+            return SegmentFiles.thinName(segment, writer.fillerBytes(), number);
         }
     }
 }

@@ -137,6 +137,7 @@ final class FolderScan {
     private Copy addCopy(long segment, @Nullable String fileName) {
         Copy copy = new Copy(segment, false);
         copy.fileName = fileName;
+        copy.fillerBytes = fileName == null ? 0 : SegmentFiles.fillerBytes(fileName);
         copy.readableBytes = fileName == null ? 0 : Integer.MAX_VALUE;
         table.addBeside(copy);
         return copy;

@@ -98,6 +98,11 @@ public interface SegmentStore {
         /** No byte beyond this is served. In a copy from before this process, bytes below it may still be wrong. */
         int readableBytes();
 
+        /** How many of its bytes take no room, because they have been thinned out. */
+        default int fillerBytes() {
+            return 0;
+        }
+
         boolean hasBatches();
 
         /** When its batches were last written, or else when this process found them. */
@@ -130,6 +135,7 @@ public interface SegmentStore {
 
     /** A copy that is being made from elsewhere. One loop at a time may use it, and every call blocks. */
     interface Import {
+        /** Takes the next whole records. Fillers among them get no room. */
         void write(int offset, ByteBuf records) throws IOException;
 
         /** Keeps a large flush out of the way of appends. */

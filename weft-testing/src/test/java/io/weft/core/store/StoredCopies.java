@@ -1,5 +1,6 @@
 package io.weft.core.store;
 
+import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -22,11 +23,40 @@ public final class StoredCopies {
         Disk folder = disk.folder("data/segments");
         for (long segment : lost) {
             unsealed.remove(segment);
-            folder.delete(SegmentFiles.sealedName(segment));
+        }
+        for (String name : folder.list()) {
+            if (SegmentFiles.isSealedName(name) && lost.contains(SegmentFiles.number(name))) {
+                folder.delete(name);
+            }
         }
         for (Map.Entry<Long, ByteBuf> copy : unsealed.entrySet()) {
             plantOpenFile(folder, copy.getKey(), copy.getValue());
         }
+    }
+
+    /** The sizes of the own files of some segments' copies. */
+    public static long fileBytes(SimDisk disk, Collection<Long> segments) {
+        long bytes = 0;
+        try {
+            Disk folder = snapshotOf(disk);
+            for (String name : folder.list()) {
+                if ((SegmentFiles.isSealedName(name) || SegmentFiles.isPartName(name))
+                        && segments.contains(SegmentFiles.number(name))) {
+                    try (Disk.File file = folder.openExisting(name)) {
+                        bytes += file.size();
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes;
+    }
+
+    private static Disk snapshotOf(SimDisk disk) {
+        SimDisk snapshot = new SimWorld(1).machine("snapshot:1").disk();
+        snapshot.restore(disk.backUp());
+        return snapshot.folder("data/segments");
     }
 
     /** Deletes all copies that have no sealed, whole file, and returns their bytes. */
@@ -60,9 +90,7 @@ public final class StoredCopies {
 
     /** The bytes of each segment, as a start would find them. It works on a snapshot of the disk. */
     public static SortedMap<Long, ByteBuf> on(SimDisk disk) throws IOException {
-        SimDisk snapshot = new SimWorld(1).machine("snapshot:1").disk();
-        snapshot.restore(disk.backUp());
-        Disk folder = snapshot.folder("data/segments");
+        Disk folder = snapshotOf(disk);
         CopyTable table = new CopyTable(extent -> {});
         new FolderScan(folder, table).run(folder.list());
         SortedMap<Long, ByteBuf> copies = new TreeMap<>();

@@ -111,7 +111,7 @@ final class StoreRig {
             }
         };
         agents.put(node, agent);
-        main.execute(() -> Store.start(host, agent, new Pusher(host)));
+        main.execute(() -> Store.start(host, agent, new Pusher(host), (loop, epoch, first, end, listener) -> () -> {}));
     }
 
     void destroy(int node) {

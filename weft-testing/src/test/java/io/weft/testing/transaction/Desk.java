@@ -1,5 +1,7 @@
 package io.weft.testing.transaction;
 
+import io.weft.core.store.StoredCopies;
+import io.weft.core.segment.SegmentInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,6 +151,21 @@ final class Desk {
                 .toList();
         return segments.stream()
                 .filter(segment -> paths.stream().anyMatch(path -> path.matches(".*/0*" + segment + "\\D.*")))
+                .toList();
+    }
+
+    /** What the files of closed segments of batches take on all brokers. */
+    long storedBatchBytes() {
+        return cluster.machines().stream()
+                .mapToLong(node -> StoredCopies.fileBytes(node.disk(), batchSegments()))
+                .sum();
+    }
+
+    private List<Long> batchSegments() {
+        return catalog.get().losses().list().stream()
+                .map(Losses.Listed::segment)
+                .filter(segment -> segment.kind() == SegmentInfo.Kind.BATCHES)
+                .map(CatalogMessages.Closed::id)
                 .toList();
     }
 
