@@ -63,6 +63,10 @@ final class Operator {
                         : Map.of(Policy.BYTES, stage.oneOf("400KiB", "1024KiB", "unlimited")));
     }
 
+    void limitLogBytes() {
+        set(Mandate.LOG, Map.of(Policy.BYTES, "1024KiB"));
+    }
+
     void trim() {
         long position = allowTrim();
         command("trim to " + position, () -> stage.admin().trim(position));

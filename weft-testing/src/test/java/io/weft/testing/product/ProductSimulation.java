@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /**
  * One seed's run of all features together. In each round an operator gives random commands amid load, readers and faults. Then the
  * faults heal, and everything is read on every path. Odd seeds have a bucket, a quarter have a standby, and a quarter change f.
+ * From {@link Stage#FIRST_WASTEFUL_SEED} on they have {@link Wasters} too.
  *
  * <p>The rule: each acknowledged message is readable on every path, at one position and one offset, unless a setting, a command or an
  * accepted plan removed it. A reader is told of each real loss, and of no other. Unless it is told, it ends on each key's true state in a
@@ -26,6 +27,7 @@ public final class ProductSimulation {
     private final Writers writers;
     private final Transactors transactors;
     private final KafkaTransactors kafkaTransactors;
+    private final Wasters wasters;
     private final Audience audience;
     private final Operator operator;
     private final TopicOperator topics;
@@ -44,6 +46,7 @@ public final class ProductSimulation {
         writers = new Writers(stage);
         transactors = new Transactors(stage, writers);
         kafkaTransactors = new KafkaTransactors(stage, writers);
+        wasters = new Wasters(stage, writers);
         audience = new Audience(stage, book);
         operator = new Operator(stage, book);
         topics = new TopicOperator(stage, operator, writers);
@@ -100,12 +103,19 @@ public final class ProductSimulation {
         writers.start();
         transactors.start();
         kafkaTransactors.start();
+        if (stage.wastes) {
+            operator.limitLogBytes();
+            wasters.start();
+        }
         FaultSpells faults = new FaultSpells(stage);
         for (int i = 0; i < COMMANDS_IN_A_ROUND; i++) {
             stage.world.run(stage.upTo(ofSeconds(6)));
             stage.pick(commands).run();
         }
         faults.end();
+        if (stage.wastes) {
+            wasters.stop();
+        }
         transactors.stop();
         kafkaTransactors.stop();
         writers.stop();

@@ -1,5 +1,6 @@
 package io.weft.testing.product;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.LongAccumulator;
@@ -13,7 +14,11 @@ class ProductSimulationTest {
     private static final LongAccumulator MOST_THROUGH_HEADS = new LongAccumulator(Math::max, 0);
 
     static LongStream seeds() {
-        return LongStream.concat(LongStream.range(0, 14), LongStream.of(16, 18, 20));
+        return Stream.of(
+                        LongStream.range(0, 14),
+                        LongStream.of(16, 18, 20),
+                        LongStream.of(0, 1, 2, 16).map(seed -> Stage.FIRST_WASTEFUL_SEED + seed))
+                .flatMapToLong(some -> some);
     }
 
     @ParameterizedTest(name = "seed {0}")

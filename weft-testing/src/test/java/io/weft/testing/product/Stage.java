@@ -28,6 +28,8 @@ final class Stage implements SimClients {
     /** No fault lasts half as long. */
     static final Duration PATIENCE = Duration.ofMinutes(8);
 
+    static final long FIRST_WASTEFUL_SEED = 64_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
     private static final List<String> CLIENTS = List.of("readers", "writers", "admin");
 
@@ -42,6 +44,9 @@ final class Stage implements SimClients {
     final boolean changesFaults;
 
     final boolean hasStandby;
+
+    /** Whether most of what is stored never gets a position, under a {@code retention.bytes}. */
+    final boolean wastes;
 
     final Ledger ledger = new Ledger();
     /** The newest record of each topic that any voter has had. */
@@ -60,6 +65,7 @@ final class Stage implements SimClients {
         random = new SplittableRandom(~seed);
         hasBucket = seed % 2 != 0;
         hasStandby = !hasBucket && seed % 32 >= 16;
+        wastes = seed >= FIRST_WASTEFUL_SEED;
         cluster = KeptLog.clusterOf(seed, hasBucket)
                 .set("kafka.partitions", "2")
                 .set("shards", oneOf("1", "2"))

@@ -1,5 +1,6 @@
 package io.weft.testing.product;
 
+import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,10 +77,26 @@ final class Writers {
 
     void send(String topic) {
         Sent guess = draw(topic);
+        send(guess, () -> stage.random.nextInt(3) > 0 ? ledger.end() : stage.random.nextLong(ledger.end() + 1));
+    }
+
+    /** Makes a conditional call that conflicts with the topic's last message, unless the topic has been created again. */
+    void contend(byte[] value) {
+        String topic = TopicOperator.CONDITIONAL;
+        ledger.messages.descendingMap().values().stream()
+                .filter(last -> last.topic().equals(topic) && !quiet.contains(topic))
+                .findFirst()
+                .ifPresent(last -> send(
+                        new Sent(ledger.end(), topic, last.key(), last.pin(), value, stage.world.nowNs()),
+                        last::position));
+    }
+
+    private void send(Sent guess, LongSupplier since) {
+        String topic = guess.topic();
         Consumer<Long> onStored = position -> ledger.add(guess.at(position));
         unanswered++;
         CompletableFuture<Void> outcome = topic.equals(TopicOperator.CONDITIONAL)
-                ? sendIf(topic, guess.key(), guess.value(), onStored)
+                ? sendIf(topic, guess.key(), guess.value(), since.getAsLong(), onStored)
                 : publish(guess).thenAccept(onStored);
         outcome.whenComplete((done, thrown) -> {
             unanswered--;
@@ -118,8 +135,7 @@ final class Writers {
                 : Publisher.BY_ROUTING;
     }
 
-    private CompletableFuture<Void> sendIf(String topic, String key, byte[] value, Consumer<Long> onStored) {
-        long since = stage.random.nextInt(3) > 0 ? ledger.end() : stage.random.nextLong(ledger.end() + 1);
+    private CompletableFuture<Void> sendIf(String topic, String key, byte[] value, long since, Consumer<Long> onStored) {
         ConditionalBatch batch = new ConditionalBatch(topic, key.getBytes(UTF_8), since)
                 .add(value)
                 .timeout(Stage.PATIENCE);
