@@ -66,6 +66,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [txn-commit-acknowledged-on-one-copy](txn-commit-acknowledged-on-one-copy.md) | A commit was acknowledged although its messages had lost a copy |
 | [record-fenced-commit-is-unknown-at-once](record-fenced-commit-is-unknown-at-once.md) | A replaced worker's commit ended unknown at once |
 | [kafka-repeated-offsets-end-the-producer](kafka-repeated-offsets-end-the-producer.md) | A transaction that sent the same offsets 269 times ended its producer |
+| [txn-aborted-bytes-trim-acknowledged](txn-aborted-bytes-trim-acknowledged.md) | Aborting a large transaction had retention delete acknowledged messages |
+| [keep-conflicts-trim-acknowledged](keep-conflicts-trim-acknowledged.md) | Conditional publishes that conflicted had retention delete acknowledged messages |
+| [standby-promotion-trims-what-it-had](standby-promotion-trims-what-it-had.md) | A standby that was promoted while it caught up deleted the log that it had |
+| [txn-large-transaction-leaves-disks-full](txn-large-transaction-leaves-disks-full.md) | A large transaction filled the disks unhindered, and they stayed full after its abort |
 | [report-spring-skips-input-at-rebalance](report-spring-skips-input-at-rebalance.md) | Spring's transactional listener skipped input when a member joined |
 | [report-topic-deletion-loses-flinks-other-records](report-topic-deletion-loses-flinks-other-records.md) | Deleting one topic made Flink lose checkpointed records of another |
 | [txn-deletion-blocks-the-commit-it-waits-for](txn-deletion-blocks-the-commit-it-waits-for.md) | A topic's deletion blocked the commit that it waited for |

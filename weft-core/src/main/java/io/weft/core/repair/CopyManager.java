@@ -316,7 +316,9 @@ public final class CopyManager {
 
     /** This is only a hint, after which it asks for those segments' fates. */
     private void onDeletions(CatalogMessages.Deletions news) {
-        if (!news.complete() && deletions != null && deletions.leaderTerm() == news.mark().leaderTerm()) {
+        if (!news.complete()
+                && deletions != null
+                && deletions.leaderTerm() == news.mark().leaderTerm()) {
             // More have changed at once than the leader remembers, as with a standby's first cut.
             Arrays.stream(listed.of(Kind.BATCHES)).forEach(this::reconsider);
         }

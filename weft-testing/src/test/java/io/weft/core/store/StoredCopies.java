@@ -1,6 +1,5 @@
 package io.weft.core.store;
 
-import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.weft.core.host.Disk;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimWorld;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,6 +1,5 @@
 package io.weft.testing.product;
 
-import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Publishes to all topics in the background, with conditions where a topic takes those, and enters what is acknowledged in the ledger. */
 final class Writers {
@@ -135,7 +135,8 @@ final class Writers {
                 : Publisher.BY_ROUTING;
     }
 
-    private CompletableFuture<Void> sendIf(String topic, String key, byte[] value, long since, Consumer<Long> onStored) {
+    private CompletableFuture<Void> sendIf(
+            String topic, String key, byte[] value, long since, Consumer<Long> onStored) {
         ConditionalBatch batch = new ConditionalBatch(topic, key.getBytes(UTF_8), since)
                 .add(value)
                 .timeout(Stage.PATIENCE);

@@ -1,6 +1,5 @@
 package io.weft.testing.standby;
 
-import io.weft.protocol.net.FrameType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Transaction;
 import io.weft.client.Weft;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.SortedMap;
@@ -50,8 +50,9 @@ class UnorderedBytesTest {
     @Test
     void abortedBytesTrimNothingAtEitherSiteAndBothThinThemOut() {
         start();
-        Transaction open = sites.east.await(
-                sites.east.await(weft.transactor("import").batchBytes(4 << 10).openAsync()).beginAsync());
+        Transaction open = sites.east.await(sites.east
+                .await(weft.transactor("import").batchBytes(4 << 10).openAsync())
+                .beginAsync());
         for (int turn = 0; turn < 300; turn++) {
             open.publish("bulk", new byte[MESSAGE_BYTES / 2]);
             sites.publish(publisher, "orders", turn, 1);

@@ -1,6 +1,5 @@
 package io.weft.testing.transaction;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches that never get a position, beside plain ones: they trim nothing, and their room comes back. */

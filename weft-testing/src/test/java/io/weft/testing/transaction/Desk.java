@@ -1,7 +1,5 @@
 package io.weft.testing.transaction;
 
-import io.weft.core.store.StoredCopies;
-import io.weft.core.segment.SegmentInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,8 @@ import io.weft.client.Weft;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.Losses;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
