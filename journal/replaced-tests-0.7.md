@@ -41,3 +41,8 @@ Each encoded a bug, or an answer that a fix has changed.
 | Six more of `RenumberedOffsetsTest`, and one of `ForcedTrimBeforeRecoveryTest` | That error, where "out of range" was required | A consumer that has lost nothing can hold the same number |
 | Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can | A consumer that has lost records meets the same state |
 | The product simulation's `KafkaFollower` | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records | It excused both faults |
+
+## Kafka's topic settings
+
+`KafkaAdminTest.aSettingThatWouldNotHoldIsRefused` had three values that are [accepted now](bugs/client-mirror-never-syncs-settings.md): `max.message.bytes=100000000`, `remote.storage.enable=true` and `message.timestamp.after.max.ms=1000`.
+It has a malformed value of each in their place. `CopiedSettingsTest` shows what holds for the valid ones. Nobody else has checked that yet.

@@ -83,6 +83,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-kafkajs-commits-twice-after-abort](kafka-kafkajs-commits-twice-after-abort.md) | After one abort, kafkajs's transactions held records twice |
 | [kafka-librdkafka-abort-hangs-after-abort](kafka-librdkafka-abort-hangs-after-abort.md) | librdkafka's abort hung for a minute if it followed another |
 | [kafka-kafkajs-commit-fails-when-listener-restarts](kafka-kafkajs-commit-fails-when-listener-restarts.md) | kafkajs could not end a transaction whose listener had restarted |
+| [client-mirror-never-syncs-settings](client-mirror-never-syncs-settings.md) | MirrorMaker could change no setting of a mirror, which deleted what its source kept |
+| [client-mirror-refused-topic-created-bare](client-mirror-refused-topic-created-bare.md) | A compacted topic that was refused was created by its first use, and retention deleted its live keys |
+| [client-pattern-matches-whole-log](client-pattern-matches-whole-log.md) | A librdkafka consumer's pattern matched `__weft_log`, so it got every topic's records |
 
 ## Fixed in 0.6
 

@@ -23,7 +23,11 @@ import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.topic.TopicMessages.WithholdTopics;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,8 +153,29 @@ public final class TopicAdmin {
      * @hidden
      */
     public CompletableFuture<?> use(List<String> topics, String owner) {
-        return inPieces(
-                topics, (first, piece) -> weft.ask(new UseTopics(piece, owner)).thenApply(done -> List.of()));
+        return tell(topics, piece -> new UseTopics(piece, owner, false));
+    }
+
+    /**
+     * For the Kafka listener: the same, but for the names that are withheld.
+     *
+     * @hidden
+     */
+    public CompletableFuture<?> useUnlessWithheld(List<String> topics, String owner) {
+        return tell(topics, piece -> new UseTopics(piece, owner, true));
+    }
+
+    /**
+     * For the Kafka listener: keeps its clients from creating these topics by using them. It needs the admin right.
+     *
+     * @hidden
+     */
+    public CompletableFuture<?> withhold(List<String> topics) {
+        return tell(topics, WithholdTopics::new);
+    }
+
+    private CompletableFuture<?> tell(List<String> topics, Function<List<String>, Request<Done>> request) {
+        return inPieces(topics, (first, piece) -> weft.ask(request.apply(piece)).thenApply(done -> List.of()));
     }
 
     /**

@@ -25,9 +25,15 @@ public final class TopicRegistration {
             List<String> topics,
             int quota,
             @Added String owner,
-            @Added @Since(5) long viewVersion) implements Request<Registered> {
+            @Added @Since(5) long viewVersion,
+ @Added @Since(7) boolean unlessWithheld) implements Request<Registered> {
         public static RegisterTopics of(List<String> topics, int quota, String owner, ClusterView view) {
-            return new RegisterTopics(topics, quota, owner, view.version());
+            return new RegisterTopics(topics, quota, owner, view.version(), false);
+        }
+
+        /** The same, but it creates no topic whose name is withheld. */
+        public RegisterTopics heedingWithheld() {
+            return new RegisterTopics(topics, quota, owner, viewVersion, true);
         }
     }
 

@@ -115,6 +115,10 @@ public final class TopicRegistry implements RootPart {
     @Tag(0x70C1A024)
     public record ReviveTopic(String name, long version) implements Request<Done>, Upgrade.Format4 {}
 
+    /** The root's command for a {@code WithholdTopics}. */
+    @Tag(0x70C1A072)
+    record WithholdNames(List<String> topics) implements Request<Done>, Upgrade.Format7 {}
+
     /** For a node that has no copy of the table. */
     @Tag(0x70C1A0F2)
     record AskRecords(List<String> topics) implements Request<Records> {
@@ -226,6 +230,10 @@ public final class TopicRegistry implements RootPart {
         requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
         requests.command(ReviveTopic.class, this::revive);
         requests.command(SettleDeletions.class, this::settle);
+        requests.command(WithholdNames.class, command -> {
+            command.topics.forEach(store()::withhold);
+            return new Done();
+        });
         requests.query(ListTopics.class, this::list);
         requests.query(
                 AskRecords.class,
@@ -360,7 +368,8 @@ public final class TopicRegistry implements RootPart {
         noteWanted(held, request.viewVersion());
         waiters.wake();
         List<String> used =
-                request.topics().stream().filter(name -> !held.contains(name)).toList();
+                request.topics().stream().filter(name -> !held.contains(name))
+                .filter(name -> !(request.unlessWithheld() && store != null && store.isWithheld(name))).toList();
         boolean hasRoom = store == null ? old.add(request) : editor().use(used, request.quota(), request.owner());
         boolean takesIds = store != null && request.viewVersion() > 0;
         List<String> listed = hasRoom

@@ -41,6 +41,7 @@ import io.weft.protocol.topic.TopicMessages.Expired;
 import io.weft.protocol.topic.TopicMessages.Page;
 import io.weft.protocol.topic.TopicMessages.Refusals;
 import io.weft.protocol.topic.TopicMessages.UseTopics;
+import io.weft.protocol.topic.TopicMessages.WithholdTopics;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -77,6 +78,7 @@ public final class TopicRoutes {
         front.onRequest(AskTopics.class, new RequestLimiter<>(4, routes::page));
         front.onRequest(AskExpired.class, new RequestLimiter<>(DESCRIBED_AT_ONCE, TopicRoutes::expired));
         front.onRequest(UseTopics.class, new RequestLimiter<>(4, routes::use, TopicRoutes::ownerOf));
+        front.onRequest(WithholdTopics.class, new RequestLimiter<>(4, TopicRoutes::withhold));
         front.onChange(ChangeTopics.class, TopicRoutes::change);
         front.onChange(
                 DeleteTopics.class,
@@ -212,14 +214,13 @@ public final class TopicRoutes {
     }
 
     private void use(Cluster cluster, UseTopics request, Reply<Done> reply) {
-        List<String> topics = request.topics();
-        MalformedException.require(
-                topics.size() <= TOPICS_AT_ONCE && topics.stream().allMatch(Topics::isValid), "bad topics");
+        List<String> topics = checked(request.topics());
         if (topics.stream().allMatch(topic -> sender(reply).may(Right.PUBLISH, topic))) {
             int quota = SettingsInForce.over(own, cluster.view()).get(BrokerSettings.TOPICS_MAX);
             String owner = ownerOf(request, sender(reply));
+            RegisterTopics command = RegisterTopics.of(topics, quota, owner, cluster.view());
             cluster.askRoot(
-                    RegisterTopics.of(topics, quota, owner, cluster.view()),
+                    request.unlessWithheld() && cluster.view().hasFormat(7) ? command.heedingWithheld() : command,
                     listed -> {
                         if (listed.unsettled().isEmpty()) {
                             reply.send(new Done());
@@ -231,6 +232,23 @@ public final class TopicRoutes {
         } else {
             reply.fail(Failure.Code.DENIED, "creating a topic takes the right to publish to it");
         }
+    }
+
+    private static void withhold(Cluster cluster, WithholdTopics request, Reply<Done> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        if (cluster.view().hasFormat(7)) {
+            cluster.askRoot(new TopicRegistry.WithholdNames(checked(request.topics())), reply::send, reply::fail);
+        } else {
+            reply.send(new Done());
+        }
+    }
+
+    private static List<String> checked(List<String> topics) {
+        MalformedException.require(
+                topics.size() <= TOPICS_AT_ONCE && topics.stream().allMatch(Topics::isValid), "bad topics");
+        return topics;
     }
 
     private static String ownerOf(UseTopics request, Principal sender) {

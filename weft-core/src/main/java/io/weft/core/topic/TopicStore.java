@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,6 +42,7 @@ final class TopicStore {
     /** A multiple of {@link #OLD_HASHES}, so that each of those stands for whole bits. */
     private static final int HASHES = 256 * OLD_HASHES;
 
+    private static final int MOST_WITHHELD = 10_000;
     private static final int PAGE_BYTES = 1 << 20;
     private static final int RECORD_BYTES = 256;
     private static final int NAME_BYTES = 96;
@@ -59,6 +61,10 @@ final class TopicStore {
 
     private final SortedSet<String> unsettled = new TreeSet<>();
     private final SortedSet<String> droppedConditional = new TreeSet<>();
+
+    /** The names whose creation Kafka's clients were refused, and that no topic has had since. The latest refusal is last. */
+    private final Set<String> withheld = new LinkedHashSet<>();
+
     private final Map<String, Integer> liveByOwner = new HashMap<>();
     private final Map<String, Long> partitionsByOwner = new HashMap<>();
     private boolean hasConditional;
@@ -84,7 +90,8 @@ final class TopicStore {
             List<Topic> topics,
             @Added List<Owned> owners,
             @Added List<Deletion> deletions,
-            @Added List<String> droppedConditional) {}
+            @Added List<String> droppedConditional,
+@Added List<String> withheld) {}
 
     /**
      * @param version the one that the deletion gave the record
@@ -107,6 +114,7 @@ final class TopicStore {
         saved.topics.forEach(this::add);
         saved.deletions.forEach(this::note);
         saved.droppedConditional.forEach(this::keepName);
+        withheld.addAll(saved.withheld);
     }
 
     SavedTopics save() {
@@ -119,7 +127,8 @@ final class TopicStore {
                         .map(entry -> new Owned(entry.getKey(), entry.getValue()))
                         .toList(),
                 List.copyOf(deletions.values()),
-                List.copyOf(droppedConditional));
+                List.copyOf(droppedConditional),
+List.copyOf(withheld));
     }
 
     /** It may be deleted. */
@@ -215,9 +224,25 @@ final class TopicStore {
         if (!topic.isDeleted()) {
             deletions.remove(topic.name());
             unsettled.remove(topic.name());
+            withheld.remove(topic.name());
         }
         add(topic.withVersion(++version));
         observer.accept(before, topic);
+    }
+
+    void withhold(String name) {
+        if (!isLive(name)) {
+            changes++;
+            withheld.remove(name);
+            withheld.add(name);
+            if (withheld.size() > MOST_WITHHELD) {
+                withheld.remove(withheld.iterator().next());
+            }
+        }
+    }
+
+    boolean isWithheld(String name) {
+        return withheld.contains(name);
     }
 
     /** That of the next record that is stored. */

@@ -1,6 +1,7 @@
 package io.weft.kafka.produce;
 
 import io.weft.kafka.common.CompressedRecords;
+import io.weft.kafka.topic.TimestampLimits;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.InvalidRecordException;
@@ -51,6 +52,9 @@ final class Append {
 
     /** Whether its client waits for the answer, and so may have sent it again. */
     boolean isAwaited;
+
+    /** As of its arrival. */
+    TimestampLimits timestamps = TimestampLimits.NONE;
 
     /** How long its request may take. */
     int timeoutMs;

@@ -125,6 +125,7 @@ public final class Unpacker {
         int hash = key == null ? keylessHash >>> 1 : Routing.ofKey(key);
         int routing = routing(hash, append.partition, append.partitions);
         long timestampMs = append.batch.baseTimestamp() + record.timestampDeltaMs();
+        append.timestamps.check(timestampMs);
         ByteBuffer value = record.value();
         byte[] array = value == null ? null : value.array();
         int offset = value == null ? 0 : value.arrayOffset() + value.position();

@@ -11,19 +11,20 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicSettings;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates between Kafka's settings and a topic's. Retention, compaction and the largest batch are honoured. Those that hold in this cluster
+ * Translates between Kafka's settings and a topic's. Retention, compaction and the limits on a batch are honoured. Those that hold in this cluster
  * anyway are kept as they were given, and the rest are refused.
+ *
+ * <p>A request changes all of a topic's settings or none, and MirrorMaker and Spring only log a refusal. So one that is refused
+ * without need can cost a topic its retention.
  */
 final class TopicConfigs {
     static final String CLEANUP_POLICY = "cleanup.policy";
@@ -31,64 +32,26 @@ final class TopicConfigs {
     private static final String RETENTION_MS = "retention.ms";
     private static final String IN_SYNC = "min.insync.replicas";
     private static final String COMPACTION_LAG = "min.compaction.lag.ms";
-    private static final String NO_LIMIT = "" + Long.MAX_VALUE;
-    private static final String NUMBER = "-?\\d{1,19}";
-    private static final String FLAG = "(?i)true|false";
+    private static final String TIMESTAMP_TYPE = "message.timestamp.type";
+    private static final String CREATE_TIME = "CreateTime";
+    private static final String LEADER_THROTTLE = "leader.replication.throttled.replicas";
+    private static final String FOLLOWER_THROTTLE = "follower.replication.throttled.replicas";
 
-    /** What every topic does. A topic may ask for it. */
-    private static final Map<String, String> FIXED = Map.of(
-            "message.timestamp.type",
-            "CreateTime",
-            "message.timestamp.after.max.ms",
-            NO_LIMIT,
-            "message.timestamp.before.max.ms",
-            NO_LIMIT,
-            "remote.storage.enable",
-            "false");
-
-    /**
-     * Each with the values that Kafka takes, all of which hold: every batch is synced, and nothing is kept in Kafka's kind
-     * of file. Consumers get the producer's codec, unless {@code compression.type} is {@code uncompressed}.
-     */
-    private static final Map<String, String> WITHOUT_EFFECT = withoutEffect();
+    /** The keys that the root can store. */
+    private static final String KEY = "[\\w.-]{1,42}";
 
     private TopicConfigs() {}
 
-    private static Map<String, String> withoutEffect() {
-        Map<String, String> patterns = new HashMap<>(Map.of(
-                "compression.type", "producer|uncompressed|gzip|snappy|lz4|zstd",
-                "min.cleanable.dirty.ratio", "[01]?\\.?\\d{1,20}",
-                "message.format.version", "\\d[\\w.-]{0,15}",
-                "message.timestamp.difference.max.ms", NO_LIMIT,
-                "preallocate", FLAG,
-                "message.downconversion.enable", FLAG,
-                "unclean.leader.election.enable", FLAG));
-        Stream.of(
-                        "flush.messages",
-                        "flush.ms",
-                        "max.compaction.lag.ms",
-                        "compression.gzip.level",
-                        "compression.lz4.level",
-                        "compression.zstd.level",
-                        "local.retention.ms",
-                        "local.retention.bytes",
-                        "segment.bytes",
-                        "segment.ms",
-                        "segment.jitter.ms",
-                        "segment.index.bytes",
-                        "index.interval.bytes",
-                        "file.delete.delay.ms")
-                .forEach(key -> patterns.put(key, NUMBER));
-        return Map.copyOf(patterns);
-    }
-
-    /** The change of a topic's settings that sets one of Kafka's, or takes it off if {@code given} is null. It throws {@code INVALID_CONFIG}. */
+    /**
+     * The change of a topic's settings that sets one of Kafka's, or takes it off if {@code given} is null. It throws {@code INVALID_CONFIG}.
+     * As in Kafka, any key can be taken off.
+     */
     static List<SettingText> toWeft(SharedSettings cluster, String key, @Nullable String given) {
         String value = given == null ? "" : given.strip();
-        String objection = given == null && isKnown(key) ? null : objection(cluster, key, value);
+        String objection = given == null ? null : objection(cluster, key, value);
         if (objection != null) {
             throw Errors.INVALID_CONFIG.exception("Weft cannot keep to " + key + "=" + value + ": " + objection);
-        } else if (key.equals(IN_SYNC)) {
+        } else if (!key.matches(KEY) || List.of(IN_SYNC, LEADER_THROTTLE, FOLLOWER_THROTTLE).contains(key)) {
             return List.of();
         } else if (key.equals(CLEANUP_POLICY)) {
             return List.of(
@@ -97,54 +60,60 @@ final class TopicConfigs {
                             TopicSettings.KAFKA_POLICY,
                             given == null ? TopicChange.DEFAULT_VALUE : TopicSettings.policyOf(value::contains)));
         }
-        String text = given == null ? TopicChange.DEFAULT_VALUE : value;
+        String text = given == null ? TopicChange.DEFAULT_VALUE : asItHolds(cluster, key, value);
         return List.of(
                 switch (key) {
                     case RETENTION_MS -> new SettingText(RETENTION_TIME, given == null ? text : limit(value, "ms"));
                     case RETENTION_BYTES -> new SettingText(key, given == null ? text : limit(value, ""));
                     case MAX_BATCH_BYTES, TopicSettings.DELETE_RETENTION -> new SettingText(key, text);
-                    default -> new SettingText(KAFKA_PREFIX + key, text.replace("+", ""));
+                    default -> new SettingText(KAFKA_PREFIX + key, text);
                 });
     }
 
-    private static boolean isKnown(String key) {
-        return FIXED.containsKey(key)
-                || WITHOUT_EFFECT.containsKey(key)
-                || List.of(
-                                CLEANUP_POLICY,
-                                TopicSettings.DELETE_RETENTION,
-                                COMPACTION_LAG,
-                                RETENTION_MS,
-                                RETENTION_BYTES,
-                                MAX_BATCH_BYTES,
-                                IN_SYNC)
-                        .contains(key);
+    /** For a value that is accepted. A batch above the cluster's limit is refused by itself, with the cause. */
+    static String asItHolds(SharedSettings cluster, String key, String value) {
+        return key.equals(MAX_BATCH_BYTES)
+                ? "" + Math.max(1, Math.min(Long.parseLong(value.strip()), largest(cluster)))
+                : value;
+    }
+
+    /** Whether a topic that lacks this setting may keep less than one that has it. */
+    static boolean decidesWhatIsKept(String key, @Nullable String value) {
+        return key.equals(CLEANUP_POLICY)
+                ? !"delete".equals(value)
+                : key.equals(RETENTION_MS) || key.equals(RETENTION_BYTES);
     }
 
     private static @Nullable String objection(SharedSettings cluster, String key, String value) {
-        if (!isKnown(key)) {
-            return "it has no such setting";
-        } else if (WITHOUT_EFFECT.containsKey(key)) {
-            return value.matches(WITHOUT_EFFECT.get(key)) ? null : "that is none of the setting's values";
+        Tuning tuning = Tuning.BY_KEY.get(key);
+        if (tuning != null) {
+            return value.matches(tuning.values()) ? null : "that is none of the setting's values";
         }
         return switch (key) {
             case CLEANUP_POLICY ->
                 value.matches("(delete|compact)(\\s*,\\s*(delete|compact))*") ? null : "give delete or compact";
-            case TopicSettings.DELETE_RETENTION, COMPACTION_LAG -> value.matches("\\d{1,19}") ? null : "give a number";
-            case RETENTION_MS, RETENTION_BYTES -> value.matches("-1|\\d{1,19}") ? null : "give a number, or -1";
-            case MAX_BATCH_BYTES ->
-                isWithin(value, largest(cluster)) ? null : "give a number from 1 to " + largest(cluster);
+            case TopicSettings.DELETE_RETENTION, COMPACTION_LAG, TimestampLimits.BEFORE, TimestampLimits.AFTER ->
+                value.matches("\\d{1,19}") ? null : "give a number";
+            case RETENTION_MS -> value.matches("-1|\\d{1,19}") ? null : "give a number, or -1";
+            case RETENTION_BYTES -> value.matches("-?\\d{1,19}") ? null : "give a number, or -1";
+            case MAX_BATCH_BYTES -> value.matches("\\d{1,10}") ? null : "give a number";
             case IN_SYNC ->
                 isWithin(value, cluster.faults() + 1)
                         ? null
                         : "this cluster syncs " + (cluster.faults() + 1) + " copies, so give no more";
-            default -> value.equalsIgnoreCase(FIXED.get(key)) ? null : "it is always " + FIXED.get(key);
+            case TIMESTAMP_TYPE -> value.equalsIgnoreCase(CREATE_TIME) ? null : "it is always " + CREATE_TIME;
+            case LEADER_THROTTLE, FOLLOWER_THROTTLE -> null;
+            default -> "it has no such setting";
         };
     }
 
     /** What holds beside a topic's own settings. The log's time bounds no compacted topic, and its size no topic that is kept. */
     static SortedMap<String, String> defaults(SharedSettings cluster, Map<String, String> own) {
         SortedMap<String, String> configs = defaults(cluster);
+        Tuning.BY_KEY.values().stream()
+                .filter(tuning -> tuning.usual() != null)
+                .forEach(tuning -> configs.put(tuning.key(), tuning.usual()));
+        configs.putAll(Map.of(COMPACTION_LAG, "0", LEADER_THROTTLE, "", FOLLOWER_THROTTLE, ""));
         boolean isCompacted = own.getOrDefault(CLEANUP_POLICY, "").contains(TopicSettings.COMPACT);
         if (isCompacted) {
             configs.put(RETENTION_MS, limit(UNLIMITED));
@@ -155,9 +124,12 @@ final class TopicConfigs {
         return configs;
     }
 
-    /** What holds for a topic that has no settings. Metadata shows one replica, so no more must be in sync. */
+    /** What holds for a topic that has no settings, as far as a broker shows it too. Metadata shows one replica, so no more must be in sync. */
     private static SortedMap<String, String> defaults(SharedSettings cluster) {
-        SortedMap<String, String> configs = new TreeMap<>(FIXED);
+        SortedMap<String, String> configs = new TreeMap<>();
+        configs.put(TIMESTAMP_TYPE, CREATE_TIME);
+        configs.put(TimestampLimits.BEFORE, Tuning.NO_LIMIT);
+        configs.put(TimestampLimits.AFTER, Tuning.NO_LIMIT);
         configs.put("compression.type", "producer");
         configs.put("unclean.leader.election.enable", "false");
         configs.put(IN_SYNC, "1");
@@ -206,7 +178,6 @@ final class TopicConfigs {
                 "offsets.retention.minutes",
                 "" + Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMinutes(cluster.groupExpiryNs()))));
         topic.remove(MAX_BATCH_BYTES);
-        topic.remove("remote.storage.enable");
         topic.forEach((key, value) ->
                 configs.put(key.matches("(retention|cleanup|message)\\..*") ? "log." + key : key, value));
         return configs;
@@ -227,7 +198,7 @@ final class TopicConfigs {
 
     /** Kafka takes a limit of 0, and Weft's least is 1. */
     private static String limit(String kafkas, String unit) {
-        return kafkas.equals("-1") ? "unlimited" : (kafkas.matches("0+") ? "1" : kafkas) + unit;
+        return kafkas.startsWith("-") ? "unlimited" : (kafkas.matches("0+") ? "1" : kafkas) + unit;
     }
 
     private static String limit(long amount) {

@@ -41,10 +41,21 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates and deletes topics and adds partitions for Kafka's clients, on the control loop. */
 public final class TopicRequests {
     private static final String OWN_PLACEMENT = "Weft places copies itself: give only a number of partitions";
+    private static final Logger LOG = LoggerFactory.getLogger(TopicRequests.class);
+
+    /** The refusals of a name that is valid and free, to a user who may create it. */
+    private static final Set<Errors> REFUSED_AS_ASKED = Set.of(
+            Errors.INVALID_CONFIG,
+            Errors.INVALID_PARTITIONS,
+            Errors.INVALID_REPLICA_ASSIGNMENT,
+            Errors.INVALID_REPLICATION_FACTOR,
+            Errors.POLICY_VIOLATION);
 
     private final TopicTable table;
     private final TopicIds ids;
@@ -78,7 +89,33 @@ public final class TopicRequests {
                     });
                     return changes.submit(request.validateOnly());
                 })
+                .thenCompose(done -> request.validateOnly() ? completedFuture(null) : withhold(request, response))
                 .thenApply(done -> response);
+    }
+
+    /**
+     * MirrorMaker and Spring only log a refusal. Their producers would then create the topic with no settings, and the log's
+     * retention would delete what it was to keep.
+     */
+    private CompletableFuture<?> withhold(CreateTopicsRequestData request, CreateTopicsResponseData response) {
+        List<String> names = new ArrayList<>();
+        for (CreatableTopic topic : request.topics()) {
+            CreatableTopicResult result = response.topics().find(topic.name());
+            if (REFUSED_AS_ASKED.contains(Errors.forCode(result.errorCode()))
+                    && topic.configs().stream()
+                            .anyMatch(config -> TopicConfigs.decidesWhatIsKept(config.name(), config.value()))) {
+                names.add(topic.name());
+            }
+        }
+        if (!names.isEmpty()) {
+            LOG.warn(
+                    "Refused to create {} topics with a retention or compaction, such as {}. Producers wait until"
+                            + " they are created: {}",
+                    names.size(),
+                    names.get(0),
+                    response.topics().find(names.get(0)).errorMessage());
+        }
+        return table.admin().withhold(names);
     }
 
     public CompletableFuture<CreatePartitionsResponseData> addPartitions(
@@ -189,7 +226,7 @@ public final class TopicRequests {
     private void describe(CreatableTopic topic, CreatableTopicResult result) {
         SharedSettings cluster = shared.get();
         Map<String, String> own = new TreeMap<>();
-        topic.configs().forEach(config -> own.put(config.name(), config.value()));
+        topic.configs().forEach(config -> own.put(config.name(), TopicConfigs.asItHolds(cluster, config.name(), config.value())));
         result.setNumPartitions(topic.numPartitions() == -1 ? cluster.defaultPartitions() : topic.numPartitions())
                 .setReplicationFactor((short) 1)
                 .setConfigs(ConfigRequests.entries(TopicConfigs.defaults(cluster, own), own)

@@ -20,7 +20,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +125,11 @@ public final class TopicTable {
         }
     }
 
+    public TimestampLimits timestampLimits(String name, long nowMs) {
+        Topic topic = topic(name);
+        return topic == null ? TimestampLimits.NONE : TimestampLimits.of(topic.settings(), nowMs);
+    }
+
     /** Whether a principal may know of a topic. The whole log shows each reader only its own topics. */
     public static boolean maySee(Principal principal, String topic) {
         return topic.equals(WHOLE_LOG)
@@ -163,21 +167,20 @@ public final class TopicTable {
         return done.thenRun(late::cancel);
     }
 
-    /** The names of the topics that a principal may see. */
+    /** The names of the topics that a principal may see. {@link #WHOLE_LOG} is not among them, since most clients' patterns would match it. */
     List<String> names(Principal principal) {
-        return Stream.concat(Stream.of(WHOLE_LOG), all().stream().map(Topic::name))
-                .filter(name -> topic(name) != null && maySee(principal, name))
-                .distinct()
+        return all().stream().map(Topic::name)
+                .filter(name -> !name.equals(WHOLE_LOG) && topic(name) != null && maySee(principal, name))
                 .sorted()
                 .toList();
     }
 
-    /** Creates those of the topics that are missing, as far as they fit. */
+    /** Creates those of the topics that are missing, as far as they fit and are not withheld. */
     CompletableFuture<Void> use(Collection<String> topics, Principal owner) {
         List<String> missing = topics.stream().filter(name -> !isResolved(name)).toList();
         return missing.isEmpty()
                 ? completedFuture(null)
-                : admin.use(missing, owner.name()).thenCompose(done -> refresh());
+                : admin.useUnlessWithheld(missing, owner.name()).thenCompose(done -> refresh());
     }
 
     RecentChanges recentChanges() {

@@ -45,10 +45,22 @@ public final class TopicMessages {
 
     /** Creates those of the topics that are missing and fit, as a first message would. It needs the right to publish to them. Only a node may name their owner. */
     @Tag(0x70C1A011)
-    public record UseTopics(List<String> topics, @Added String owner) implements Request<Done> {
+    public record UseTopics(List<String> topics, @Added String owner, @Added boolean unlessWithheld) implements Request<Done> {
         @Override
         public int release() {
             return FIRST_RELEASE;
+        }
+    }
+
+    /**
+     * Withholds those of the names that no topic has from a {@link UseTopics} that heeds it, until a topic has them. It needs the admin
+     * right, and does nothing before format 7.
+     */
+    @Tag(0x70C1A071)
+    public record WithholdTopics(List<String> topics) implements Request<Done> {
+        @Override
+        public int release() {
+            return 7;
         }
     }
 

@@ -108,8 +108,13 @@ public record TopicSettings(List<SettingText> values, @Added boolean keptAtAnySi
 
     /** For so long a message is not compacted away. Only Kafka's clients set that. */
     public long compactionLagMs() {
-        String text = find(KAFKA_PREFIX + "min.compaction.lag.ms");
-        return text == null || !text.matches("\\d+") ? 0 : (long) Double.parseDouble(text);
+        return number(KAFKA_PREFIX + "min.compaction.lag.ms", 0);
+    }
+
+    /** One of Kafka's settings, which the root has not checked. */
+    public long number(String key, long otherwise) {
+        String text = find(key);
+        return text == null || !text.matches("\\d+") ? otherwise : (long) Double.parseDouble(text);
     }
 
     public long deleteRetentionMs() {

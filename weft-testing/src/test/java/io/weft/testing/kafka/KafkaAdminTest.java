@@ -41,13 +41,13 @@ class KafkaAdminTest extends OnThreeListeners {
             strings = {
                 "min.insync.replicas=3",
                 "min.insync.replicas=many",
-                "max.message.bytes=100000000",
+                "max.message.bytes=large",
                 "max.message.bytes=-1",
                 "retention.ms=soon",
                 "compression.type=rar",
                 "message.timestamp.type=LogAppendTime",
-                "remote.storage.enable=true",
-                "message.timestamp.after.max.ms=1000",
+                "remote.storage.enable=perhaps",
+                "message.timestamp.after.max.ms=-1",
                 "segment.bytes=large",
                 "segment.colour=1"
             })
@@ -100,6 +100,16 @@ class KafkaAdminTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values(topic)).containsExactly("fits", "fits", "fits");
+    }
+
+    /** librdkafka and kafkajs match their patterns against that listing, internal topics too. */
+    @Test
+    void theWholeLogIsInNoListingButCanBeNamed() throws Exception {
+        cluster.create("app_log", 1);
+        try (KafkaConsumer<String, String> consumer = cluster.consumer()) {
+            assertThat(consumer.listTopics()).containsKey("app_log").doesNotContainKey("__weft_log");
+            assertThat(consumer.partitionsFor("__weft_log")).hasSize(1);
+        }
     }
 
     @Test

@@ -116,12 +116,13 @@ class LateCopiesTest {
 
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Only a recovery undoes {@code AcceptRepeats}. Consent to a
-     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would. A backup's
+     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would, and {@code WithholdTopics} changes no topic. A backup's
      * requests are in {@link LateBackupTest}, and a standby's in {@code SwitchAndPromotionTest} and {@code FailbackTest}.
      */
     private static final Set<String> WITHOUT_A_CASE = Set.of(
             "ChangeCluster",
             "UseTopics",
+            "WithholdTopics",
             "PlanRecovery",
             "AcceptRepeats",
             "RecoverAt",

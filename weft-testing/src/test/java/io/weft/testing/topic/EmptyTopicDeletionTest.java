@@ -158,7 +158,7 @@ class EmptyTopicDeletionTest {
         Endpoint root = new Endpoint(
                 log.cluster.machine(log.cluster.status().rootLeader()).address(), Service.ROOT);
         CompletableFuture<Object> answer = new CompletableFuture<>();
-        RegisterTopics late = new RegisterTopics(List.of("t", "new"), 100, "", 1);
+        RegisterTopics late = new RegisterTopics(List.of("t", "new"), 100, "", 1, false);
         loop.execute(() -> OneCall.send(loop, root, late, Times.CALL_NS, answer::complete, answer::complete));
         log.cluster.await(answer);
 
