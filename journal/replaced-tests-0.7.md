@@ -46,3 +46,5 @@ Each encoded a bug, or an answer that a fix has changed.
 
 `KafkaAdminTest.aSettingThatWouldNotHoldIsRefused` had three values that are [accepted now](bugs/client-mirror-never-syncs-settings.md): `max.message.bytes=100000000`, `remote.storage.enable=true` and `message.timestamp.after.max.ms=1000`.
 It has a malformed value of each in their place. `CopiedSettingsTest` shows what holds for the valid ones. Nobody else has checked that yet.
+
+`KafkaTopicIdsTest.aDeletionGivesEitherANameOrAnId` now connects after its topic is created. On busy cores it failed once with a closed connection, which is what the guard against late deletions does after a second's silence. Its assertions are the same.

@@ -26,7 +26,8 @@ public final class TopicRegistration {
             int quota,
             @Added String owner,
             @Added @Since(5) long viewVersion,
- @Added @Since(7) boolean unlessWithheld) implements Request<Registered> {
+            @Added @Since(7) boolean unlessWithheld)
+            implements Request<Registered> {
         public static RegisterTopics of(List<String> topics, int quota, String owner, ClusterView view) {
             return new RegisterTopics(topics, quota, owner, view.version(), false);
         }

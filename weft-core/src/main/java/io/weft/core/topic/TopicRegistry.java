@@ -367,9 +367,10 @@ public final class TopicRegistry implements RootPart {
         Set<String> held = store == null ? Set.of() : editor().holdBack(request.topics(), request.viewVersion());
         noteWanted(held, request.viewVersion());
         waiters.wake();
-        List<String> used =
-                request.topics().stream().filter(name -> !held.contains(name))
-                .filter(name -> !(request.unlessWithheld() && store != null && store.isWithheld(name))).toList();
+        List<String> used = request.topics().stream()
+                .filter(name -> !held.contains(name))
+                .filter(name -> !(request.unlessWithheld() && store != null && store.isWithheld(name)))
+                .toList();
         boolean hasRoom = store == null ? old.add(request) : editor().use(used, request.quota(), request.owner());
         boolean takesIds = store != null && request.viewVersion() > 0;
         List<String> listed = hasRoom

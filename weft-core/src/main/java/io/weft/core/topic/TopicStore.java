@@ -91,7 +91,7 @@ final class TopicStore {
             @Added List<Owned> owners,
             @Added List<Deletion> deletions,
             @Added List<String> droppedConditional,
-@Added List<String> withheld) {}
+            @Added List<String> withheld) {}
 
     /**
      * @param version the one that the deletion gave the record
@@ -128,7 +128,7 @@ final class TopicStore {
                         .toList(),
                 List.copyOf(deletions.values()),
                 List.copyOf(droppedConditional),
-List.copyOf(withheld));
+                List.copyOf(withheld));
     }
 
     /** It may be deleted. */

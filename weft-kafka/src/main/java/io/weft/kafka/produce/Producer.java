@@ -154,7 +154,8 @@ public final class Producer {
                     append.isAwaited = request.acks() != 0;
                     append.timeoutMs = request.timeoutMs();
                     context.topics().checkBatch(topic.name(), append.batch.sizeInBytes());
-                    append.timestamps = context.topics().timestampLimits(topic.name(), context.loop().wallMs());
+                    append.timestamps = context.topics()
+                            .timestampLimits(topic.name(), context.loop().wallMs());
                     checkServed(caller, append);
                     Consumer<Append> queue = queueOf(caller, request, append);
                     if (staged != null) {

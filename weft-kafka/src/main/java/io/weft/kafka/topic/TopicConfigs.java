@@ -51,7 +51,8 @@ final class TopicConfigs {
         String objection = given == null ? null : objection(cluster, key, value);
         if (objection != null) {
             throw Errors.INVALID_CONFIG.exception("Weft cannot keep to " + key + "=" + value + ": " + objection);
-        } else if (!key.matches(KEY) || List.of(IN_SYNC, LEADER_THROTTLE, FOLLOWER_THROTTLE).contains(key)) {
+        } else if (!key.matches(KEY)
+                || List.of(IN_SYNC, LEADER_THROTTLE, FOLLOWER_THROTTLE).contains(key)) {
             return List.of();
         } else if (key.equals(CLEANUP_POLICY)) {
             return List.of(

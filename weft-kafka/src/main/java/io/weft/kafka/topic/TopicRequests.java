@@ -226,7 +226,9 @@ public final class TopicRequests {
     private void describe(CreatableTopic topic, CreatableTopicResult result) {
         SharedSettings cluster = shared.get();
         Map<String, String> own = new TreeMap<>();
-        topic.configs().forEach(config -> own.put(config.name(), TopicConfigs.asItHolds(cluster, config.name(), config.value())));
+        topic.configs()
+                .forEach(config ->
+                        own.put(config.name(), TopicConfigs.asItHolds(cluster, config.name(), config.value())));
         result.setNumPartitions(topic.numPartitions() == -1 ? cluster.defaultPartitions() : topic.numPartitions())
                 .setReplicationFactor((short) 1)
                 .setConfigs(ConfigRequests.entries(TopicConfigs.defaults(cluster, own), own)

@@ -169,7 +169,8 @@ public final class TopicTable {
 
     /** The names of the topics that a principal may see. {@link #WHOLE_LOG} is not among them, since most clients' patterns would match it. */
     List<String> names(Principal principal) {
-        return all().stream().map(Topic::name)
+        return all().stream()
+                .map(Topic::name)
                 .filter(name -> !name.equals(WHOLE_LOG) && topic(name) != null && maySee(principal, name))
                 .sorted()
                 .toList();

@@ -45,7 +45,8 @@ public final class TopicMessages {
 
     /** Creates those of the topics that are missing and fit, as a first message would. It needs the right to publish to them. Only a node may name their owner. */
     @Tag(0x70C1A011)
-    public record UseTopics(List<String> topics, @Added String owner, @Added boolean unlessWithheld) implements Request<Done> {
+    public record UseTopics(
+            List<String> topics, @Added String owner, @Added boolean unlessWithheld) implements Request<Done> {
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -39,7 +39,9 @@ class CopiedSettingsTest extends OnThreeListeners {
         try (Admin admin = cluster.admin()) {
             create(admin, new NewTopic("synced", 1, (short) 1).configs(Map.of("retention.ms", "20000")));
 
-            admin.incrementalAlterConfigs(Map.of(resource("synced"), sync)).all().get();
+            admin.incrementalAlterConfigs(Map.of(resource("synced"), sync))
+                    .all()
+                    .get();
 
             assertThat(shown(admin, "synced").get("retention.ms").value()).isEqualTo("-1");
         }
@@ -81,7 +83,9 @@ class CopiedSettingsTest extends OnThreeListeners {
             admin.incrementalAlterConfigs(Map.of(resource("bare"), all)).all().get();
 
             Config then = shown(admin, "bare");
-            assertThat(shown.entries()).allSatisfy(entry -> assertThat(then.get(entry.name()).value()).isEqualTo(entry.value()));
+            assertThat(shown.entries())
+                    .allSatisfy(
+                            entry -> assertThat(then.get(entry.name()).value()).isEqualTo(entry.value()));
         }
     }
 

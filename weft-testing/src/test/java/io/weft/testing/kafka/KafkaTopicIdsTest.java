@@ -97,9 +97,12 @@ class KafkaTopicIdsTest extends OnThreeListeners {
 
     @Test
     void aDeletionGivesEitherANameOrAnId() throws Exception {
-        try (Admin admin = cluster.admin();
-                Line tool = line(1)) {
-            Uuid id = create(admin, "both");
+        Uuid id;
+        try (Admin admin = cluster.admin()) {
+            id = create(admin, "both");
+        }
+        // A connection that was silent through a slow creation would have its deletion refused as late.
+        try (Line tool = line(1)) {
             assertThat(delete(tool, byId(id).setName("both"))).isEqualTo(Errors.INVALID_REQUEST);
             assertThat(delete(tool, byId(Uuid.ZERO_UUID))).isEqualTo(Errors.INVALID_REQUEST);
         }
