@@ -3,10 +3,12 @@ package io.weft.core.consensus;
 import io.weft.core.membership.VoterSearch;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Where a {@link Restart} believes the other nodes with the root role to be. */
 final class Contacts {
@@ -45,6 +47,17 @@ final class Contacts {
         SortedSet<String> all = new TreeSet<>(seeds);
         all.addAll(addresses.values());
         return all;
+    }
+
+    /**
+     * The addresses at which voters have answered, if the log has the same for them. Any other may be a missing voter's name, which led to
+     * another node when its session was opened.
+     */
+    Set<String> confirmed(Image.Summary log, Set<Integer> heard) {
+        return log.members().all().stream()
+                .filter(voter -> heard.contains(voter.node()) && voter.address().equals(addresses.get(voter.node())))
+                .map(Identity::address)
+                .collect(Collectors.toSet());
     }
 
     /** The log may have no address for a voter, or an old one, while a node that it has called knows the present one. */

@@ -341,8 +341,7 @@ final class Restart {
             waitFor("the other root voters to elect a leader");
         } else if (!start.obstacle().isEmpty() && (consent.leftNs() == 0 || !start.isRecoverable())) {
             missingVoters = start.missing().size();
-            // A missing voter's name may have led to another node when its session was opened.
-            contacts.search(start.missing(), sessions::close);
+            contacts.search(start.missing(), () -> sessions.closeAllBut(contacts.confirmed(best, heard.keySet())));
             waitFor(start.obstacle());
         } else if (!disagreement.isEmpty()) {
             waitFor(disagreement);

@@ -1,8 +1,8 @@
 package io.weft.protocol.net;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Outgoing sessions of one loop, one for each endpoint, opened when first needed and again after they close. */
 public final class Sessions {
@@ -29,6 +29,14 @@ public final class Sessions {
     }
 
     public void close() {
-        List.copyOf(open.values()).forEach(Session::close);
+        closeAllBut(Set.of());
+    }
+
+    public void closeAllBut(Set<String> addresses) {
+        new LinkedHashMap<>(open).forEach((endpoint, session) -> {
+            if (!addresses.contains(endpoint.address())) {
+                session.close();
+            }
+        });
     }
 }

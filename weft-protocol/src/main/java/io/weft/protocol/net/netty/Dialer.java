@@ -19,6 +19,10 @@ final class Dialer {
     private Dialer() {}
 
     static Connection dial(NettyLoop loop, Endpoint endpoint, Credentials credentials, Receiver receiver) {
+        Failure refusal = loop.transport().standingRefusal(endpoint);
+        if (refusal != null) {
+            return LocalConnection.failed(loop, receiver, refusal);
+        }
         InetSocketAddress address;
         Channel channel;
         try {

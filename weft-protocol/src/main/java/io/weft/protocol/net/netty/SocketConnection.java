@@ -22,6 +22,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} on a socket. A client's is under {@link FlowControl} at the node's end. */
@@ -308,7 +309,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     void fail(Failure why) {
         if (open) {
             Failure cause =
-                    awaitsWelcome && !why.isPassing() ? loop.transport().turnedAway(why, isPeerVerified()) : why;
+                    awaitsWelcome && dialed != null ? loop.transport().turnedAway(dialed, why, isPeerVerified()) : why;
             end();
             if (channel.isRegistered()) {
                 // Past TLS, which would first encrypt the whole backlog and try for three seconds to send it.
@@ -372,9 +373,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void onWelcome(Greeting welcome) {
         awaitsWelcome = false;
-        loop.transport().welcomed();
+        loop.transport().welcomed(Objects.requireNonNull(dialed));
         setPeerRelease(welcome.release());
-        if (dialed != null && dialed.service().isOpenToClients() && peerRelease >= Vigil.RELEASE) {
+        if (dialed.service().isOpenToClients() && peerRelease >= Vigil.RELEASE) {
             vigil = new SilenceWatch(loop, dialed, this, System.nanoTime() - madeNs);
         }
         if (receiver != null) {

@@ -3,6 +3,7 @@ package io.weft.protocol.net.netty;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ public final class Transport implements AutoCloseable {
 
     private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
+    private final DialBackoff backoff = new DialBackoff();
     private final Credentials credentials;
     private final Consumer<Throwable> onEscape;
     private final HistoryGate historyGate = new HistoryGate();
@@ -102,8 +104,15 @@ public final class Transport implements AutoCloseable {
         onEscape.accept(thrown);
     }
 
-    void welcomed() {
+    void welcomed(Endpoint at) {
         hasMetCluster = true;
+        backoff.onOutcome(at, null, System.nanoTime());
+    }
+
+    /** Nodes always dial, since they judge each other by the answers. */
+    @Nullable
+    Failure standingRefusal(Endpoint at) {
+        return credentials.clusterId().isEmpty() ? backoff.standing(at, System.nanoTime()) : null;
     }
 
     /**
@@ -111,7 +120,11 @@ public final class Transport implements AutoCloseable {
      * So a node only tries again, and its operator must be told. So does a client that has met its cluster, unless the peer has shown
      * that it belongs to it.
      */
-    Failure turnedAway(Failure why, boolean peerIsVerified) {
+    Failure turnedAway(Endpoint at, Failure why, boolean peerIsVerified) {
+        backoff.onOutcome(at, why, System.nanoTime());
+        if (why.isPassing()) {
+            return why;
+        }
         if (!credentials.clusterId().isEmpty() && System.nanoTime() - nextWarningNs >= 0) {
             nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
             LoggerFactory.getLogger(Transport.class).warn("This node was turned away: {}", why.message());
