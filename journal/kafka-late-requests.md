@@ -45,3 +45,18 @@ An end on a connection that was not told the transaction's number is taken if th
 
 That does not help kafkajs on an old connection, or after a takeover, which forgets the time. But kafkajs cannot go on in its epoch after a failed end, so none of its ends is late. Releases of sarama that ask for no versions send the same request, and do repeat it.
 The copy that they leave behind comes straight after an addition on its connection, or after a silence on a new one. Only those are refused. kafkajs looks up its coordinator before each request, on any connection, so it meets that only if the coordinator leaves and returns within a few transactions.
+
+## Offsets
+
+A group's offsets are timely on the connection that brought its last, unless there was an abort since. Release 0.6 kept one connection for all groups, so a transaction for two was refused at each change.
+They are also timely if their connection's last answer is younger than the last change of that kind. A refusal is such an answer, and so admits the repeat, but only until the next change.
+
+The first offsets after an abort are taken as the first batch is. Each `AddOffsetsToTxn` announces one request. If more arrive than were announced, and the last is no repeat of the one before, a late one has taken a meant one's place, and the transaction is aborted.
+A count is needed, and not a flag, since kafkajs lets a program make two such calls at once.
+
+| Option for ordering them | Why not |
+| --- | --- |
+| Have `CommitOrder` refuse them, as it does plain commits from an older connection | Spring takes its producers from a pool, so one partition's offsets come on connections of all ages. They would end each other's in turn, with no fault |
+| **The transactor orders one producer's, and `CommitOrder` only hears of them** | Chosen. Another producer's late offsets count only if that one commits, and it does so only after their repeat |
+
+A plain commit on a connection that is older than a transaction's is refused only if it ends a silence. A member that commits in both ways nearly always has the older connection.

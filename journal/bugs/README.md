@@ -87,6 +87,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [client-mirror-never-syncs-settings](client-mirror-never-syncs-settings.md) | MirrorMaker could change no setting of a mirror, which deleted what its source kept |
 | [client-mirror-refused-topic-created-bare](client-mirror-refused-topic-created-bare.md) | A compacted topic that was refused was created by its first use, and retention deleted its live keys |
 | [client-pattern-matches-whole-log](client-pattern-matches-whole-log.md) | A librdkafka consumer's pattern matched `__weft_log`, so it got every topic's records |
+| [kafka-late-offsets-undo-later-ones-in-transaction](kafka-late-offsets-undo-later-ones-in-transaction.md) | A delayed `TxnOffsetCommit` undid later offsets of its transaction |
+| [kafka-late-reset-undoes-transactional-commits](kafka-late-reset-undoes-transactional-commits.md) | A late reset or deletion of a group undid offsets that a transaction had committed |
+| [kafka-deleted-topics-transactional-offsets-stay](kafka-deleted-topics-transactional-offsets-stay.md) | A deleted topic's offsets could not be deleted if a transaction had committed them |
+| [kafka-streams-timer-fires-twice-after-takeover](kafka-streams-timer-fires-twice-after-takeover.md) | Streams committed a punctuator's output twice when its task changed hands |
 
 ## Fixed in 0.6
 

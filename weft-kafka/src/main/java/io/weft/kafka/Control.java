@@ -86,6 +86,7 @@ final class Control {
         configs = new ConfigRequests(topics, options.shared());
         coordinator = new KafkaCoordinator(
                 loop,
+                weft,
                 weft.groups(),
                 listeners,
                 options.history(),

@@ -39,8 +39,7 @@ final class KafkaProducer {
     /** Whether the cluster has aborted a transaction of this producer id, in any epoch. Its commit may yet be asked for. */
     boolean overruled;
 
-    /** Soft state: the connection that brought the last offsets, or 0. */
-    long offsetsFrom;
+    final LateOffsets offsets = new LateOffsets();
 
     /** Soft state: the last transaction that this owner has seen begin, and when. */
     long beganIn = -1;
@@ -111,7 +110,8 @@ final class KafkaProducer {
             long[] tickets,
             boolean begun,
             long aborts,
-            boolean overruled) {}
+            boolean overruled,
+            @Added long unprovenOffsets) {}
 
     KafkaProducer(TransactorChange.ProducerEpoch named) {
         this.named = named;
@@ -164,7 +164,8 @@ final class KafkaProducer {
                         each.idleSinceAbort,
                         each.unproven))
                 .toList();
-        return new Saved(streams, List.copyOf(groups), tickets.toLongArray(), begun, aborts, overruled);
+        return new Saved(
+                streams, List.copyOf(groups), tickets.toLongArray(), begun, aborts, overruled, offsets.unproven);
     }
 
     void load(Saved saved) {
@@ -180,5 +181,6 @@ final class KafkaProducer {
         begun = saved.begun;
         aborts = saved.aborts;
         overruled = saved.overruled;
+        offsets.unproven = saved.unprovenOffsets;
     }
 }

@@ -15,6 +15,7 @@ import io.weft.protocol.transaction.ProducerMessages.InitProducer;
 import io.weft.protocol.transaction.ProducerMessages.ListProducers;
 import io.weft.protocol.transaction.ProducerMessages.ListedProducer;
 import io.weft.protocol.transaction.ProducerMessages.ListedStream;
+import io.weft.protocol.transaction.ProducerMessages.Offer;
 import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
 import io.weft.protocol.transaction.ProducerMessages.OpenStream;
 import io.weft.protocol.transaction.ProducerMessages.OpenedStream;
@@ -112,7 +113,9 @@ final class KafkaTransactions {
             if (request.number() == transactor.number) {
                 producer.beganNs = producer.beganIn == transactor.number ? producer.beganNs : loop.nowNs();
                 producer.beganIn = transactor.number;
-                if (producer.aborts > 0) {
+                if (request.partitions().isEmpty()) {
+                    producer.offsets.onAnnounced();
+                } else if (producer.aborts > 0) {
                     request.partitions().forEach(partition -> noteAdded(transactor, partition));
                 }
             } else if (request.records() && !producer.begun && !transactor.open) {
@@ -157,22 +160,27 @@ final class KafkaTransactions {
         });
     }
 
-    /** An epoch's first offsets can be late for nothing. A deposed shard may name an old transaction, which then lacks the ticket. */
+    /** A deposed shard may name an old transaction, which then lacks the ticket. */
     void offerOffsets(OfferOffsets request, Reply<ProducerState> reply) {
         withUsable(request, reply, (transactor, producer) -> {
-            boolean isFirst = transactor.number == 0 && producer.offsetsFrom == 0 && producer.groups.isEmpty();
-            boolean isTimely =
-                    isFirst || producer.offsetsFrom == request.connection() || request.number() == transactor.number;
-            if (isTimely) {
-                producer.offsetsFrom = request.connection();
+            long turn = Math.max(startNs, producer.offsets.changedNs());
+            Offer offer = Objects.requireNonNullElse(request.offer(), new Offer("", 0, 0, false));
+            boolean isYoung = request.offer() == null
+                    ? request.number() == transactor.number
+                    : offer.turn() != 0 && offer.turn() == turn;
+            switch (producer.offsets.offer(
+                    request.connection(), offer, isYoung, cluster.view().hasFormat(7), loop.nowNs())) {
+                case STALE -> reply.send(state(Verdict.STALE, transactor, ageNs(turn), null, turn));
+                case MIXED -> abort(transactor, AbortCause.LATE_REQUEST, reply);
+                case TIMELY, UNPROVEN -> reply.send(state(Verdict.DONE, transactor));
             }
-            reply.send(state(isTimely ? Verdict.DONE : Verdict.STALE, transactor));
         });
     }
 
     void enlistOffsets(EnlistOffsets request, Reply<ProducerState> reply) {
         withUsable(request, reply, (transactor, producer) -> {
-            if (request.number() != transactor.number) {
+            if (request.number() != transactor.number
+                    || (request.connection() != 0 && !producer.offsets.isFrom(request.connection(), request.group()))) {
                 reply.send(state(Verdict.STALE, transactor));
             } else if (producer.tickets.size() == MAX_TICKETS
                     || (producer.groups.size() == TransactionMessages.MAX_GROUPS
@@ -181,7 +189,8 @@ final class KafkaTransactions {
             } else {
                 journal.record(
                         transactor,
-                        new TransactorChange.Enlisted(transactor.epoch(), request.group(), request.ticket()));
+                        new TransactorChange.Enlisted(
+                                transactor.epoch(), request.group(), request.ticket(), producer.offsets.unproven));
                 answer(reply, state(Verdict.DONE, transactor));
             }
         });
@@ -204,6 +213,7 @@ final class KafkaTransactions {
             transactions.touch(transactor);
             transactor.endedNs = loop.nowNs();
             transactor.requireProducer().abortedNs = loop.nowNs();
+            transactor.requireProducer().offsets.onAborted(loop.nowNs());
             journal.abort(transactor, AbortCause.ASKED);
             journal.record(transactor, new TransactorChange.Resumed(transactor.epoch()));
             answerLast(transactor, request, reply);
@@ -217,14 +227,17 @@ final class KafkaTransactions {
         }
     }
 
-    /** It waits for no grant. */
+    /** A tool's list waits for no grant. */
     void list(ListProducers request, Reply<ProducerPage> reply) {
+        String prefix = request.openWithPrefix();
         List<ListedProducer> found = new ArrayList<>();
         int number = request.bucket();
         int end = request.name().isEmpty() ? buckets.end() : number + 1;
         for (int size = 0; number < end && size < LISTED_AT_ONCE; number++) {
             for (Transactor transactor : buckets.get(number).transactors.all()) {
                 if (transactor.producer != null
+                        && (prefix.isEmpty()
+                                || (transactor.open && transactor.opened.name().startsWith(prefix)))
                         && (request.name().isEmpty() || request.name().equals(transactor.opened.name()))) {
                     ListedProducer listed = describe(transactor, request.withStreams());
                     found.add(listed);
@@ -232,7 +245,12 @@ final class KafkaTransactions {
                 }
             }
         }
-        reply.send(new ProducerPage(found, number));
+        ProducerPage page = new ProducerPage(found, number);
+        if (prefix.isEmpty()) {
+            reply.send(page);
+        } else {
+            slices.reply(reply, () -> page);
+        }
     }
 
     /** A producer id lasts until its epochs are used up, or the history ends. Flink takes epoch 0 for an id that was never used. */
@@ -252,6 +270,7 @@ final class KafkaTransactions {
                         claim.producerId(),
                         claim.epoch()));
         opened.openedNs = loop.nowNs();
+        opened.requireProducer().offsets.onNewEpoch();
         transactions.touch(opened);
         answer(reply, state(Verdict.DONE, opened));
     }
@@ -364,9 +383,15 @@ final class KafkaTransactions {
 
     private static ProducerState state(
             Verdict verdict, Transactor transactor, long ageNs, @Nullable OpenedStream stream) {
+        return state(verdict, transactor, ageNs, stream, 0);
+    }
+
+    private static ProducerState state(
+            Verdict verdict, Transactor transactor, long ageNs, @Nullable OpenedStream stream, long turn) {
         KafkaProducer producer = transactor.producer;
         return producer == null
-                ? new ProducerState(verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, ageNs, null, null)
+                ? new ProducerState(
+                        verdict, ProducerMessages.NO_PRODUCER, -1, transactor.id(), 0, ageNs, null, null, turn)
                 : new ProducerState(
                         verdict,
                         producer.named.producerId(),
@@ -375,7 +400,8 @@ final class KafkaTransactions {
                         producer.aborts,
                         ageNs,
                         transactor.aborted,
-                        stream);
+                        stream,
+                        turn);
     }
 
     private static Phase phaseOf(Transactor transactor) {

@@ -140,6 +140,7 @@ final class Transactor {
             producer.begun = false;
             producer.groups.clear();
             producer.tickets.clear();
+            producer.offsets.onEnded();
         }
     }
 }

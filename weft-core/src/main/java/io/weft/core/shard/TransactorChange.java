@@ -49,10 +49,11 @@ sealed interface TransactorChange {
     @Tag(0x54A9D07B)
     record Begun(long epoch) implements TransactorChange {}
 
-    /** The offsets that a group holds under a ticket are a part of its transaction. */
+    /** The offsets that a group holds under a ticket are a part of its transaction. See {@link LateOffsets#unproven}. */
     @Sized
     @Tag(0x62C8A13F)
-    record Enlisted(long epoch, String group, long ticket) implements TransactorChange {}
+    record Enlisted(
+            long epoch, String group, long ticket, @Added long unproven) implements TransactorChange {}
 
     /** A Kafka producer knows of its transaction's abort, and goes on to the next in the same epoch. */
     @Sized

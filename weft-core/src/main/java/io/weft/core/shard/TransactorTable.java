@@ -236,10 +236,10 @@ final class TransactorTable {
         } else if (change instanceof TransactorChange.Enlisted enlisted) {
             producer.groups.add(enlisted.group());
             producer.tickets.add(enlisted.ticket());
+            producer.offsets.unproven = enlisted.unproven();
             transactor.open = true;
         } else {
             producer.aborts++;
-            producer.offsetsFrom = 0;
             transactor.aborted = null;
             transactor.number++;
         }

@@ -83,7 +83,7 @@ final class ClassicGroup {
     private long usedNs;
     private boolean assigned;
 
-    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
+    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken, OrphanedTasks orphans) {
         this.loop = loop;
         this.listeners = listeners;
         this.register = taken.register();
@@ -91,7 +91,7 @@ final class ClassicGroup {
         this.idleness = new Idleness(taken.offsets());
         Offset stored = taken.offsets().getOrDefault(GroupRoster.NAME, new Offset(0, ""));
         GroupRoster roster = GroupRoster.of(stored);
-        handOver = new HandOver(register, taken.offsets(), roster);
+        handOver = new HandOver(register, taken.offsets(), roster, orphans);
         generation = (int) stored.offset();
         members = new ClassicMembers(generation);
         protocolType = roster.protocolType();
@@ -201,6 +201,7 @@ final class ClassicGroup {
         }
         idleness.onHold(offsets);
         handOver.onHold();
+        order.onHeld(offsets, caller.connectedNs());
         Principal user = caller.principal();
         return used(register.hold(transaction, user.id(), ticket, KafkaGroups.withReadScope(offsets, user.readScope())))
                 .exceptionallyCompose(TransactionalOffsets::refusal);
@@ -209,6 +210,7 @@ final class ClassicGroup {
     /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
     CompletableFuture<Void> store(Caller caller, Map<String, Offset> offsets) {
         if ((isEmpty() && order.mayPrecedeLastGeneration(offsets.keySet(), caller))
+                || order.mayPrecedeTransaction(offsets.keySet(), caller)
                 || !order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }

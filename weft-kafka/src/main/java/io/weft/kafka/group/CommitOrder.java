@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,10 @@ final class CommitOrder {
     private static final int ENTRY_BYTES = 192;
 
     private final Map<String, Latest> latest = new HashMap<>();
+
+    /** What an earlier coordinator has had held. It may be committed without a word here. */
+    private final Set<String> heldBefore;
+
     private long checksum;
     private OptionalLong newestNs;
     private long committedNs;
@@ -44,6 +49,8 @@ final class CommitOrder {
         long writes;
 
         OptionalLong setNs = OptionalLong.empty();
+        /** The connection that last gave it to a transaction, in this generation. */
+        OptionalLong heldNs = OptionalLong.empty();
         /** The connection that last set it, in any generation. */
         OptionalLong writerNs = OptionalLong.empty();
     }
@@ -54,6 +61,7 @@ final class CommitOrder {
         Map<String, Offset> committed = new HashMap<>(stored);
         committed.keySet().removeIf(name -> name.startsWith("#"));
         committed.forEach((name, offset) -> set(name, offset.offset()));
+        heldBefore = Offsets.pending(stored);
         Offset left = stored.getOrDefault(NAME, new Offset(-1, ""));
         Matcher note = NOTE.matcher(left.note());
         boolean known = left.offset() >= 0 && note.matches();
@@ -75,16 +83,34 @@ final class CommitOrder {
                 return false;
             }
         }
+        note(offsets, connectedNs, entry -> entry.setNs = OptionalLong.of(connectedNs));
+        return true;
+    }
+
+    /** A transaction's offsets are not refused here. Their transactor orders them, and a pool of producers has connections of all ages. */
+    void onHeld(Map<String, Offset> offsets, long connectedNs) {
+        note(offsets, connectedNs, entry -> entry.heldNs = OptionalLong.of(connectedNs));
+    }
+
+    /** A member may commit beside its transactions, and its connection is usually the older one. So only a silence counts against it. */
+    boolean mayPrecedeTransaction(Set<String> names, Caller caller) {
+        long connectedNs = caller.connectedNs();
+        return caller.wasSilentAt(committedNs)
+                && names.stream()
+                        .map(latest::get)
+                        .anyMatch(known -> known != null && connectedNs - known.heldNs.orElse(connectedNs) < 0);
+    }
+
+    private void note(Map<String, Offset> offsets, long connectedNs, Consumer<Latest> mark) {
         OptionalLong connection = OptionalLong.of(connectedNs);
         offsets.forEach((name, offset) -> {
             Latest entry = set(name, offset.offset());
-            entry.setNs = connection;
+            mark.accept(entry);
             entry.writerNs = connection;
         });
         newestNs = newestNs.orElse(connectedNs) - connectedNs > 0 ? newestNs : connection;
         committedNs = System.nanoTime();
         committerNs = connection;
-        return true;
     }
 
     /** None of these admitted offsets has been stored. */
@@ -100,7 +126,7 @@ final class CommitOrder {
 
     /** It may also be true of an offset that has just been removed. */
     boolean has(String name) {
-        return latest.containsKey(name);
+        return latest.containsKey(name) || heldBefore.contains(name);
     }
 
     /** Whether all that a connection brings now was sent after the last commit. */
@@ -131,14 +157,17 @@ final class CommitOrder {
 
     /** About what it takes on the heap. */
     long bytes() {
-        return (long) ENTRY_BYTES * latest.size();
+        return (long) ENTRY_BYTES * (latest.size() + heldBefore.size());
     }
 
     /** The generation fences the late commits of earlier members, and a tool that resets their offsets may not try twice. */
     void onNewGeneration() {
         newestNs = OptionalLong.empty();
         latest.values().removeIf(each -> each.isRemoved);
-        latest.values().forEach(each -> each.setNs = newestNs);
+        latest.values().forEach(each -> {
+            each.setNs = newestNs;
+            each.heldNs = newestNs;
+        });
     }
 
     /** Adds to a write what a later takeover needs. */

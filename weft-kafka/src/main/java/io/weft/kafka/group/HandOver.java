@@ -1,5 +1,7 @@
 package io.weft.kafka.group;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.weft.client.GroupInfo.Offset;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
@@ -11,25 +13,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which members of a group must not hear of their partitions yet, because an earlier owner's transaction with offsets is undecided.
  *
  * <p>Most consumers need no such help: they ask for stable offsets, and wait there for just those partitions. The others would read an
- * offset that is about to move, and Streams restores a task's state before it asks.
+ * offset that is about to move, and Streams restores a task's state before it asks. Streams also waits for {@link OrphanedTasks}.
  */
 final class HandOver {
-    /** The name under which Streams' members join. */
-    private static final String STREAMS = "stream";
-
     private static final int NAME_BYTES = 128;
 
     private final FencedOffsets register;
+    private final OrphanedTasks orphans;
 
     /** Partitions that have changed hands, and have not been seen without held offsets since. */
     private final Set<String> moved;
 
     private final List<Estate> estates = new ArrayList<>();
+
+    /** What {@link OrphanedTasks#find} has last said of this roster, or null. */
+    private @Nullable Set<String> orphaned;
+
     private GroupRoster last;
     private boolean mayHold;
     private boolean asking;
@@ -38,16 +44,17 @@ final class HandOver {
     private record Estate(Set<String> partitions, Set<String> held) {}
 
     /** An earlier coordinator may have been waiting for whatever is held. */
-    HandOver(FencedOffsets register, Map<String, Offset> stored, GroupRoster roster) {
+    HandOver(FencedOffsets register, Map<String, Offset> stored, GroupRoster roster, OrphanedTasks orphans) {
+        this.orphans = orphans;
         this.register = register;
         this.moved = new HashSet<>(Offsets.pending(stored));
         this.mayHold = !moved.isEmpty();
-        this.last = roster;
+        setRoster(roster);
     }
 
     static boolean waitsByItself(Caller member, String protocol) {
         return (member.software() == Software.JAVA || member.software() == Software.PERHAPS_LIBRDKAFKA)
-                && !protocol.equals(STREAMS);
+                && !protocol.equals(OrphanedTasks.PROTOCOL);
     }
 
     void onHold() {
@@ -67,7 +74,7 @@ final class HandOver {
             }
             before.values().forEach(left -> estates.add(new Estate(left, new HashSet<>(left))));
         }
-        last = next;
+        setRoster(next);
     }
 
     boolean delays(byte[] assignment) {
@@ -75,7 +82,10 @@ final class HandOver {
             return false;
         }
         Set<String> partitions = last.partitions(assignment);
-        return !Collections.disjoint(moved, partitions)
+        return orphaned == null
+                || (!orphaned.isEmpty()
+                        && partitions.stream().map(OrphanedTasks::numberOf).anyMatch(orphaned::contains))
+                || !Collections.disjoint(moved, partitions)
                 || estates.stream().anyMatch(estate -> !Collections.disjoint(estate.partitions, partitions));
     }
 
@@ -86,9 +96,12 @@ final class HandOver {
         }
         asking = true;
         GroupRoster askedIn = last;
-        register.read().whenComplete((stored, thrown) -> {
+        CompletableFuture<Set<String>> tasks =
+                Set.of().equals(orphaned) ? completedFuture(Set.of()) : orphans.find(last);
+        tasks.thenCompose(found -> register.read()).whenComplete((stored, thrown) -> {
             asking = false;
             if (thrown == null && askedIn == last) {
+                orphaned = tasks.join();
                 Set<String> held = Offsets.pending(stored);
                 moved.retainAll(held);
                 estates.forEach(estate -> estate.held.retainAll(held));
@@ -108,6 +121,11 @@ final class HandOver {
     }
 
     private boolean isDone() {
-        return moved.isEmpty() && estates.isEmpty();
+        return moved.isEmpty() && estates.isEmpty() && Set.of().equals(orphaned);
+    }
+
+    private void setRoster(GroupRoster roster) {
+        last = roster;
+        orphaned = roster.protocol().equals(OrphanedTasks.PROTOCOL) ? null : Set.of();
     }
 }

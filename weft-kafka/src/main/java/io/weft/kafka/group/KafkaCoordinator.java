@@ -7,6 +7,7 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Internals;
 import io.weft.client.KafkaGroups;
+import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
@@ -64,6 +65,7 @@ public final class KafkaCoordinator {
     private static final long IDLE_NS = 660_000_000_000L;
 
     private final Loop loop;
+    private final Weft weft;
     private final Groups store;
     private final MemoryShare memory;
     private final Listeners listeners;
@@ -83,10 +85,12 @@ public final class KafkaCoordinator {
 
     private List<Node> seenListeners = List.of();
 
-    public KafkaCoordinator(Loop loop, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
+    public KafkaCoordinator(
+            Loop loop, Weft weft, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
         this.memberIds = new MemberIds(history);
         this.memory = memory;
         this.loop = loop;
+        this.weft = weft;
         this.store = store;
         this.listeners = listeners;
         this.process = loop.random().nextLong();
@@ -370,7 +374,7 @@ public final class KafkaCoordinator {
         }
         // Its size shows only now, so one group at most passes the limit.
         reserve(caller, ClassicGroup.OBJECT_BYTES, false, name);
-        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken);
+        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken, new OrphanedTasks(weft, name));
         group.deposed.thenRun(() -> letGo.add(name));
         groups.put(name, group);
         users.put(name, caller.principal().id());

@@ -1,13 +1,17 @@
 package io.weft.kafka.group;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.weft.kafka.common.Futures;
 import io.weft.protocol.wire.Failure;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
@@ -17,10 +21,42 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Puts a transaction's offsets in the terms of a plain commit, whose checks they get, and the answer back. */
-final class TransactionalOffsets {
+public final class TransactionalOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionalOffsets.class);
 
     private TransactionalOffsets() {}
+
+    /** The same in each try of a request, in whichever order it lists its partitions. It is never 0. */
+    public static long digest(TxnOffsetCommitRequestData request) {
+        long sum = 0;
+        for (TxnOffsetCommitRequestTopic topic : request.topics()) {
+            for (TxnOffsetCommitRequestPartition partition : topic.partitions()) {
+                String all = String.join(
+                        "\n",
+                        request.groupId(),
+                        topic.name(),
+                        partition.partitionIndex() + " " + partition.committedOffset(),
+                        partition.committedMetadata());
+                sum += UUID.nameUUIDFromBytes(all.getBytes(UTF_8)).getLeastSignificantBits();
+            }
+        }
+        return sum | 1;
+    }
+
+    /** kafkajs sends offsets again only after one error, so that stands for the usual one. */
+    public static CompletableFuture<TxnOffsetCommitResponseData> forKafkaJs(
+            CompletableFuture<TxnOffsetCommitResponseData> answer) {
+        Errors usual = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        return answer.thenApply(response -> {
+                    response.topics().stream()
+                            .flatMap(topic -> topic.partitions().stream())
+                            .filter(partition -> partition.errorCode() == usual.code())
+                            .forEach(partition -> partition.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+                    return response;
+                })
+                .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(
+                        Errors.forException(thrown) == usual ? Errors.UNKNOWN_TOPIC_OR_PARTITION.exception() : thrown));
+    }
 
     static OffsetCommitRequestData asCommit(TxnOffsetCommitRequestData request) {
         return new OffsetCommitRequestData()

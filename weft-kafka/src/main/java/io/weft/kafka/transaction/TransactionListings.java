@@ -95,7 +95,7 @@ public final class TransactionListings {
             response.transactionStates().add(state);
             if (TransactionMessages.isValidName(name)) {
                 described = described
-                        .thenCompose(done -> Gateway.ask(weft, new ListProducers(Buckets.ofName(name), name, true)))
+                        .thenCompose(done -> Gateway.ask(weft, new ListProducers(Buckets.ofName(name), name, true, "")))
                         .thenAccept(page -> page.producers().forEach(producer -> describe(caller, producer, state)));
             }
         }
@@ -167,7 +167,7 @@ public final class TransactionListings {
         if (bucket >= Buckets.COUNT) {
             return completedFuture(null);
         }
-        return Gateway.ask(weft, new ListProducers(bucket, "", withStreams)).thenCompose(page -> {
+        return Gateway.ask(weft, new ListProducers(bucket, "", withStreams, "")).thenCompose(page -> {
             page.producers().stream()
                     .filter(producer -> maySee(caller, producer))
                     .forEach(visitor);

@@ -9,6 +9,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.kafka.group.KafkaCoordinator;
+import io.weft.kafka.group.TransactionalOffsets;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -17,6 +18,7 @@ import io.weft.protocol.transaction.ProducerMessages.Claim;
 import io.weft.protocol.transaction.ProducerMessages.EndProducerTransaction;
 import io.weft.protocol.transaction.ProducerMessages.EnlistOffsets;
 import io.weft.protocol.transaction.ProducerMessages.InitProducer;
+import io.weft.protocol.transaction.ProducerMessages.Offer;
 import io.weft.protocol.transaction.ProducerMessages.OfferOffsets;
 import io.weft.protocol.transaction.ProducerMessages.ProducerRequest;
 import io.weft.protocol.transaction.ProducerMessages.ProducerState;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -99,6 +102,7 @@ public final class TransactionSession {
         long number;
         boolean begun;
         long numberForOffsets = -1;
+        long turnForOffsets;
         long numberToBegin;
         boolean hasAborted;
     }
@@ -264,20 +268,26 @@ public final class TransactionSession {
         KafkaCoordinator.check(caller, request.groupId());
         Told known = toldOf(claim);
         connection = connection == 0 ? random() : connection;
-        return ask(new OfferOffsets(claim, connection, known.numberForOffsets))
+        long digest = TransactionalOffsets.digest(request);
+        long sentAfterNs = answeredNs;
+        boolean isDated = isDated(caller);
+        boolean overlaps = caller.software() == Software.PERHAPS_KAFKAJS;
+        LongFunction<CompletableFuture<ProducerState>> offer = turn -> ask(new OfferOffsets(
+                claim, connection, known.numberForOffsets, new Offer(request.groupId(), digest, turn, overlaps)));
+        CompletableFuture<TxnOffsetCommitResponseData> answer = offer.apply(known.turnForOffsets)
+                .thenCompose(state -> isDated && isStaleButTimely(caller, state, sentAfterNs)
+                        ? offer.apply(state.turn())
+                        : completedFuture(state))
                 .thenCombineAsync(topics.refresh(), (offered, fresh) -> offered, loop::execute)
                 .thenCompose(offered -> {
+                    known.turnForOffsets = offered.turn();
                     known.numberForOffsets = offered.verdict() == Verdict.STALE
                             ? current(offered).number()
                             : -1;
-                    if (offered.verdict() == Verdict.STALE && caller.software() == Software.PERHAPS_KAFKAJS) {
-                        // The only error after which it sends offsets again.
-                        throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
-                    }
                     require(claim, offered, ApiKeys.TXN_OFFSET_COMMIT, caller);
                     TransactionId transaction = current(offered);
                     long ticket = random();
-                    return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket))
+                    return ask(new EnlistOffsets(claim, transaction.number(), request.groupId(), ticket, connection))
                             .thenCombineAsync(
                                     holder.hold(caller, request, transaction, ticket),
                                     (enlisted, response) -> {
@@ -286,6 +296,7 @@ public final class TransactionSession {
                                     },
                                     loop::execute);
                 });
+        return overlaps ? TransactionalOffsets.forKafkaJs(answer) : answer;
     }
 
     /** Java's consumers ask for stable offsets, so its producer need not wait for the groups. kafkajs's would read the old ones. */

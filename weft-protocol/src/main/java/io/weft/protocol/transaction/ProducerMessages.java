@@ -61,6 +61,7 @@ public final class ProducerMessages {
      * @param aborts how many the producer has asked for in its epoch
      * @param ageNs a request that was sent since so long ago is no late one. It counts from the epoch's opening, the last transaction's end or
      *     abort, or this one's beginning, as the request needs. It is 0 if nothing is known
+     * @param turn for stale offsets: see {@link Offer}
      */
     public record ProducerState(
             Verdict verdict,
@@ -70,9 +71,10 @@ public final class ProducerMessages {
             long aborts,
             long ageNs,
             @Nullable AbortCause cause,
-            @Nullable OpenedStream stream) {
+            @Nullable OpenedStream stream,
+            @Added long turn) {
         public static ProducerState of(Verdict verdict) {
-            return new ProducerState(verdict, NO_PRODUCER, -1, null, 0, 0, null, null);
+            return new ProducerState(verdict, NO_PRODUCER, -1, null, 0, 0, null, null, 0);
         }
     }
 
@@ -99,7 +101,7 @@ public final class ProducerMessages {
      *
      * @param records whether that is stored. If not, nothing changes, and an answer that is no refusal may be out of date
      * @param number storing is stale unless this is the transaction's
-     * @param partitions those that the producer adds to the transaction with that number
+     * @param partitions those that the producer adds to the transaction with that number. With none, it announces offsets
      */
     @Tag(0x27D6A05E)
     public record CheckProducer(
@@ -138,16 +140,37 @@ public final class ProducerMessages {
     }
 
     /**
-     * Asks which transaction some offsets are for, and waits for no grant. It is stale unless it comes by the connection that brought the
-     * last offsets, or names the current number.
+     * Asks which transaction some offsets are for, and waits for no grant. It is stale if they may be late.
+     *
+     * @param number for release 0.6, which takes them if this is the current transaction's
      */
     @Tag(0x13A75C98)
-    public record OfferOffsets(Claim claim, long connection, long number) implements ProducerRequest<ProducerState> {}
+    public record OfferOffsets(
+            Claim claim,
+            long connection,
+            long number,
+            @Added @Nullable Offer offer) implements ProducerRequest<ProducerState> {}
 
-    /** Makes the offsets that a group holds under a ticket a part of the transaction with that number. */
+    /**
+     * @param digest of the group and its offsets, and never 0
+     * @param turn that of a stale answer, if the offsets were sent after the time from which its age counts, or 0
+     * @param overlaps whether their client goes on using a connection after it has given a request up
+     */
+    @Sized
+    public record Offer(String group, long digest, long turn, boolean overlaps) {}
+
+    /**
+     * Makes the offsets that a group holds under a ticket a part of the transaction with that number.
+     *
+     * @param connection it is stale if another has offered the group's offsets since, unless this is 0
+     */
     @Tag(0x58E03B27)
-    public record EnlistOffsets(Claim claim, long number, String group, long ticket)
-            implements ProducerRequest<ProducerState> {}
+    public record EnlistOffsets(
+            Claim claim,
+            long number,
+            String group,
+            long ticket,
+            @Added long connection) implements ProducerRequest<ProducerState> {}
 
     /**
      * Ends the transaction with that number, or repeats the answer about the last one if none is open.
@@ -159,10 +182,18 @@ public final class ProducerMessages {
     public record EndProducerTransaction(Claim claim, boolean commit, long number, boolean begun, boolean awaitsGroups)
             implements ProducerRequest<ProducerState> {}
 
-    /** Asks for the producers of some buckets, from the given one on, or only for one if the name is not empty. */
+    /**
+     * Asks for the producers of some buckets, from the given one on, or only for one if the name is not empty.
+     *
+     * @param openWithPrefix if not empty, it asks only for those whose names begin so and that have a transaction open. The answer then
+     *     waits for a grant, so the others' commits can be read
+     */
     @Tag(0x0D9B61F5)
-    public record ListProducers(int bucket, String name, boolean withStreams)
-            implements TransactionRequest<ProducerPage> {}
+    public record ListProducers(
+            int bucket,
+            String name,
+            boolean withStreams,
+            @Added String openWithPrefix) implements TransactionRequest<ProducerPage> {}
 
     public record ProducerPage(List<ListedProducer> producers, int endBucket) {}
 

@@ -43,6 +43,7 @@ class GroupExpiryTest {
         Weft weft = Internals.on(List.of(loop), List.of(cluster.machine(1).address()));
         KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
+                weft,
                 weft.groups(),
                 new Listeners(loop, weft, 1),
                 host.historyGate(),

@@ -151,6 +151,7 @@ public final class SimFetching {
         Loop loop = context.loop();
         KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
+                weft,
                 weft.groups(),
                 new Listeners(loop, weft, 0),
                 host.historyGate(),

@@ -63,6 +63,7 @@ public final class SimTransactions {
         Groups groups = store.apply(context);
         coordinator = new KafkaCoordinator(
                 context.loop(),
+                context.weft(),
                 groups,
                 context.listeners(),
                 host.historyGate(),
@@ -87,7 +88,7 @@ public final class SimTransactions {
         /** Whether the listener has ended it. What was sent before that still arrives. */
         boolean isRetired;
 
-        private final Caller caller;
+        private Caller caller;
         private final Producer producer = listener.newProducer(() -> isRetired = true);
         private final TransactionSession session = new TransactionSession(
                 context.loop(),
@@ -102,6 +103,20 @@ public final class SimTransactions {
 
         Connection(Software software, Principal user, short version) {
             caller = new Caller(user, software, version, "test", "", 0, OptionalLong.empty(), () -> true, () -> {});
+        }
+
+        Connection named(String clientId) {
+            caller = new Caller(
+                    caller.principal(),
+                    caller.software(),
+                    caller.version(),
+                    clientId,
+                    "",
+                    0,
+                    OptionalLong.empty(),
+                    () -> true,
+                    () -> {});
+            return this;
         }
 
         /** It never completes if the node is killed first. */

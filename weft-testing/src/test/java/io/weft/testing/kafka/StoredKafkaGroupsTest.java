@@ -165,6 +165,7 @@ class StoredKafkaGroupsTest {
         Listeners listeners = new Listeners(loop, weft, 1);
         coordinator = new KafkaCoordinator(
                 loop,
+                weft,
                 weft.groups(),
                 listeners,
                 host.historyGate(),

@@ -87,7 +87,7 @@ final class TransactionCases {
     }
 
     private static Claim producer(Operator o) {
-        return o.ask(new ListProducers(Buckets.ofName(NAME), NAME, false))
+        return o.ask(new ListProducers(Buckets.ofName(NAME), NAME, false, ""))
                 .producers()
                 .get(0)
                 .claim();
@@ -95,7 +95,7 @@ final class TransactionCases {
 
     /** The number serves as the fence, the ticket and the offset. */
     private static void hold(Operator o, TransactionId transaction, long number) {
-        o.ask(new EnlistOffsets(producer(o), transaction.number(), KAFKA_GROUP, number));
+        o.ask(new EnlistOffsets(producer(o), transaction.number(), KAFKA_GROUP, number, 0));
         List<GroupMessages.Offset> offsets = List.of(new GroupMessages.Offset("orders/0", number, ""));
         o.ask(new HoldOffsets(KAFKA_GROUP, number, List.of(new HoldOffsets.Held(transaction, 0, number, offsets))));
     }
