@@ -77,6 +77,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-old-voter-after-raise-reuses-positions](record-old-voter-after-raise-reuses-positions.md) | After a raise of f from 0, one old disk acknowledged positions a second time |
 | [stress-one-reader-of-compressed-batches-stops-every-node](stress-one-reader-of-compressed-batches-stops-every-node.md) | A filtered reader of well-compressed batches ran every small node out of memory |
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
+| [stranded-leader-takes-follower-for-dead](stranded-leader-takes-follower-for-dead.md) | A leader whose links lost large packets kept the lead, if one follower never got a beat |
 | [waiting-cluster-spends-its-cores-on-handshakes](waiting-cluster-spends-its-cores-on-handshakes.md) | Clients and voters dialed waiting nodes so often that a start on few cores took over 30 s |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |

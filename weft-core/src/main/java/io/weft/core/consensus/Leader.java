@@ -57,6 +57,10 @@ final class Leader {
 
     /** By node: when a follower last showed that something which it was sent has not arrived. */
     private final Map<Integer, Long> lostAtTick = new HashMap<>();
+
+    /** By node: when a follower last asked for votes, and so showed that it runs and gets no beats. */
+    private final Map<Integer, Long> askedAtTick = new HashMap<>();
+
     /** The rounds of the ticks' beats that no majority has echoed yet, and the fewest that there were just after an echo. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
 
@@ -185,6 +189,11 @@ final class Leader {
         lostAtTick.put(from.node(), ticks);
     }
 
+    void onAskVote(Identity from) {
+        lostAtTick.put(from.node(), ticks);
+        askedAtTick.put(from.node(), ticks);
+    }
+
     private void passBarriers() {
         List<Identity> voters = instance.members().seats();
         long[] rounds = voters.stream().mapToLong(this::echoedRound).sorted().toArray();
@@ -282,6 +291,7 @@ final class Leader {
     /**
      * Whether its entries do not get to a majority although its beats do, as when its links lose large packets, and the others can elect one of
      * themselves. It cannot hand over then. A follower that only waits for its disk misses no beat and refuses no entry.
+     * One whose beats are all stuck behind an entry sends no echo, but asks for votes.
      */
     private boolean isStranded(int starvedTicks) {
         long committed = instance.commitIndex();
@@ -292,7 +302,9 @@ final class Leader {
             return false;
         }
         List<Identity> followers = instance.members().seats().stream()
-                .filter(voter -> !voter.equals(instance.self()) && silentTicks(voter) < recentTicks)
+                .filter(voter -> !voter.equals(instance.self()) && !voter.isVacant())
+                .filter(voter -> silentTicks(voter) < recentTicks
+                        || askedAtTick.getOrDefault(voter.node(), 0L) > ticks - recentTicks)
                 .toList();
         long supplied = followers.stream()
                 .filter(follower -> lostAtTick.getOrDefault(follower.node(), 0L) <= ticks - recentTicks)

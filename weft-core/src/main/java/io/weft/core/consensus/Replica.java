@@ -99,6 +99,9 @@ final class Replica implements RaftInstance.Listener {
         } else if (body instanceof AskVote && leader != null && leader.hasRemoved(from)) {
             context.links().send(new Envelope(instance.self(), from, instance.term(), new Dismiss()));
         } else {
+            if (body instanceof AskVote && leader != null) {
+                leader.onAskVote(from);
+            }
             boolean isHandOver =
                     body instanceof TakeOver || (body instanceof AskVote ask && !ask.pre() && !ask.sticky());
             if (isHandOver && envelope.term() >= instance.term()) {

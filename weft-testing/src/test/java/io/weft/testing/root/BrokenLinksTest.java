@@ -108,7 +108,7 @@ class BrokenLinksTest {
         return cases;
     }
 
-    /** The leader's beats get through on each new connection, and its entries never. */
+    /** The leader's beats get through on each new connection, and its entries never. To one follower, even the beats may not. */
     static Stream<Arguments> strandedLeaders() {
         return Stream.of(
                 Arguments.of(Link.LEADER_TO_FOLLOWERS, Fault.SMALL_PACKETS, 10),
