@@ -48,3 +48,5 @@ Each encoded a bug, or an answer that a fix has changed.
 It has a malformed value of each in their place. `CopiedSettingsTest` shows what holds for the valid ones. Nobody else has checked that yet.
 
 `KafkaTopicIdsTest.aDeletionGivesEitherANameOrAnId` now connects after its topic is created. On busy cores it failed once with a closed connection, which is what the guard against late deletions does after a second's silence. Its assertions are the same.
+| `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | Not checked yet |
+| `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | Not checked yet |

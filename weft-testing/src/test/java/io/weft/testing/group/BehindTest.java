@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,16 +52,19 @@ class BehindTest {
     @ValueSource(booleans = {false, true})
     void onlyMessagesOfTheSlotsThatAreBehindCount(boolean namesTopic) {
         List<String> topics = namesTopic ? List.of("jobs") : List.of();
-        App hung = scene.app(
-                "hung",
-                builder -> builder.group("g").topics(topics).sharedByKey().memberName("hung"));
-        for (int i = 0; i < 7; i++) {
-            scene.app("app" + i, builder -> builder.group("g").topics(topics).sharedByKey())
-                    .committing();
-        }
+        List<App> apps = IntStream.range(0, 8)
+                .mapToObj(i -> scene.app(
+                        "app" + i,
+                        builder ->
+                                builder.group("g").topics(topics).sharedByKey().memberName("app" + i)))
+                .toList();
         scene.run(2_000);
-        Set<Integer> slots = hung.polling(false).reader.slots();
         scene.batchMessages(1);
+        scene.publish(1);
+        int firstSlot = Message.slotOf(scene.log.get(0L).key());
+        int hung = apps.get(0).reader.slots().contains(firstSlot) ? 1 : 0;
+        apps.stream().filter(app -> app != apps.get(hung)).forEach(App::committing);
+        Set<Integer> slots = apps.get(hung).polling(false).reader.slots();
         for (int i = 0; i < 25; i++) {
             scene.publish(1);
             scene.run(300);
@@ -71,7 +75,7 @@ class BehindTest {
         assertOldest(0, sent -> slots.contains(Message.slotOf(sent.key())));
         assertThat(counted().behind().orElseThrow().position().orElseThrow()).isPositive();
         assertThat(trouble().reason()).isEqualTo(Reason.NOT_POLLING);
-        assertThat(trouble().detail()).contains("(hung on");
+        assertThat(trouble().detail()).contains("(app" + hung + " on");
     }
 
     @ParameterizedTest

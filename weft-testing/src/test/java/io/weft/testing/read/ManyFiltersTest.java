@@ -33,6 +33,7 @@ class ManyFiltersTest {
                 .forEach(broker -> scene.cluster.world().network().shape(broker, 600_000));
 
         assertThat(longestStandMs(10_000)).isLessThan(5_000);
+        assertEachHasItsMessages();
     }
 
     @Test
@@ -47,6 +48,13 @@ class ManyFiltersTest {
 
         assertThat(longestStandMs(4_000)).isLessThan(2_000);
         assertThat(followers).allMatch(follower -> follower.at > end);
+        assertEachHasItsMessages();
+    }
+
+    /** A reader can have a message before its publisher has the position, so this waits for those. */
+    private void assertEachHasItsMessages() {
+        scene.stopLoad();
+        followers.forEach(Follower::check);
     }
 
     /** Each reads one share of a topic, from below a position, or with 0 from the end. */
@@ -74,13 +82,16 @@ class ManyFiltersTest {
         private final int shares;
         private final int share;
         private final Reader reader;
+        private final long from;
+        private final List<Long> read = new ArrayList<>();
         private long at;
         private long stoodMs;
 
         Follower(Weft weft, int shares, long below) {
             this.shares = shares;
             share = random.nextInt(shares);
-            at = below == 0 ? scene.end() : random.nextLong(below);
+            from = below == 0 ? scene.end() : random.nextLong(below);
+            at = from;
             reader = scene.cluster.await(weft.reader()
                     .topics(topic)
                     .keyShare(share, shares)
@@ -89,22 +100,22 @@ class ManyFiltersTest {
                     .openAsync());
         }
 
-        /** Checks what has come, and returns for how long it has stood. */
+        /** Takes what has come, and returns for how long it has stood. */
         long look() {
-            List<Long> read = reader.poll(Duration.ZERO).stream()
-                    .map(Message::position)
-                    .filter(position -> position < scene.end())
-                    .toList();
+            reader.poll(Duration.ZERO).forEach(message -> read.add(message.position()));
             long reached = reader.position();
+            stoodMs = reached == at ? stoodMs + LOOK_MS : 0;
+            at = reached;
+            return stoodMs;
+        }
+
+        void check() {
             assertThat(read)
-                    .isEqualTo(scene.log.subMap(at, reached).entrySet().stream()
+                    .isEqualTo(scene.log.subMap(from, at).entrySet().stream()
                             .filter(entry -> entry.getValue().topic().equals(topic)
                                     && Message.slotOf(entry.getValue().key()) % shares == share)
                             .map(entry -> entry.getKey())
                             .toList());
-            stoodMs = reached == at ? stoodMs + LOOK_MS : 0;
-            at = reached;
-            return stoodMs;
         }
     }
 }
