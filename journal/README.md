@@ -106,6 +106,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is a compare-and-set checked without the root?](conditions.md) | In the key's shard, from soft state. A failed condition fails for good, so no call is remembered |
 | [How do transactions fit one gap-free order?](transactions.md) | Batches are stored at once, and get their positions at the commit. Segments are pinned meanwhile |
 | [What becomes of bytes that never got a position?](dead-bytes.md) | Slices say how many bytes they order, and only those count. Brokers write wasteful copies again without the others |
+| [Where does an abort leave a reader?](reader-in-transactions.md) | At its last commit, before any other call is answered |
 | [How do Kafka's transactions fit that?](kafka-transactions.md) | The transactor's shard has all state, each partition is a stream, and a request acts under what its connection was told |
 | [What is a Kafka producer told when its transaction cannot go on?](kafka-transaction-errors.md) | "Fenced" only where Kafka says so. Rebalances and deletions abort nothing |
 | [How are their late requests stopped, if no timely one is refused?](kafka-late-requests.md) | By the ages of connections, and by checking a batch against the one that was meant |

@@ -92,6 +92,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-late-reset-undoes-transactional-commits](kafka-late-reset-undoes-transactional-commits.md) | A late reset or deletion of a group undid offsets that a transaction had committed |
 | [kafka-deleted-topics-transactional-offsets-stay](kafka-deleted-topics-transactional-offsets-stay.md) | A deleted topic's offsets could not be deleted if a transaction had committed them |
 | [kafka-streams-timer-fires-twice-after-takeover](kafka-streams-timer-fires-twice-after-takeover.md) | Streams committed a punctuator's output twice when its task changed hands |
+| [txn-repeated-begin-doubles-output](txn-repeated-begin-doubles-output.md) | A `begin` that failed took the reader back untold, so the next one doubled the output |
+| [txn-abort-keeps-seek](txn-abort-keeps-seek.md) | An abort kept a seek, so the next commit skipped or repeated messages |
+| [txn-finished-after-async-abort](txn-finished-after-async-abort.md) | After an aborted `commitAsync()`, `isFinished()` was still true |
 
 ## Fixed in 0.6
 

@@ -78,6 +78,9 @@ record Commits(
 
     /** With a transaction, the group only holds the commit until that is decided. */
     CompletableFuture<Void> store(List<Progress> progress, @Nullable TransactionId transaction) {
+        if (transaction == null) {
+            owned.onCommitted(progress);
+        }
         Call<Done> commit = membership.commit(
                 Objects.requireNonNull(owned.assignment()),
                 progress,

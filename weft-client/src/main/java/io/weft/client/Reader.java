@@ -175,7 +175,7 @@ public final class Reader implements AutoCloseable {
         return read(timeout, maxMessages, view -> {
             owned.hand(view.slot(), view.position());
             polls.onWork();
-            return taker.test(view);
+            return taker.test(view) && (transactions == null || !transactions.isAborted());
         });
     }
 
@@ -202,6 +202,9 @@ public final class Reader implements AutoCloseable {
         try {
             for (boolean waited = false; ; waited = true) {
                 takeNews();
+                if (transactions != null) {
+                    transactions.settleInPoll();
+                }
                 if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < end()) {
                     supply.stop(end());
                 }
@@ -230,6 +233,7 @@ public final class Reader implements AutoCloseable {
 
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */
     public long position() {
+        settle();
         owned.tell(cursor.position());
         watched = !polling;
         seeker.onTold(polled && !polling ? cursor.position() : Seeker.NOWHERE);
@@ -251,6 +255,7 @@ public final class Reader implements AutoCloseable {
 
     /** Its {@link #position}, with the losses that it has accepted, for a program that stores its own place. */
     public Bookmark bookmark() {
+        settle();
         long position = cursor.position();
         return new Bookmark(
                 position, accepted.forBookmark(owned.slots(), slot -> owned.positionOf(slot, position), position));
@@ -258,6 +263,7 @@ public final class Reader implements AutoCloseable {
 
     /** The receipt for all that has been returned so far. After a poll, that is the poll's receipt. */
     public Receipt receipt() {
+        settle();
         return new Receipt(owned.pass(), cursor.position());
     }
 
@@ -266,6 +272,7 @@ public final class Reader implements AutoCloseable {
      * A standby has, once its group has committed that far.
      */
     public boolean isFinished() {
+        settle();
         supply.moveEnd();
         if (cursor.position() == end()) {
             owned.tell(end());
@@ -291,9 +298,8 @@ public final class Reader implements AutoCloseable {
      * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
-        if (transactions != null && transactions.acceptsLoss(position)) {
-            return;
-        } else if (seeker.isToldPosition(position)) {
+        settle();
+        if (seeker.isToldPosition(position)) {
             checkIdle();
             seeker.repeatFrom(position);
         } else {
@@ -462,8 +468,9 @@ public final class Reader implements AutoCloseable {
         return part;
     }
 
-    boolean isIdle() {
-        return !closed && !weft.isClosed() && !polling && !announcer.isCalling();
+    /** Not from a poll's handler, which is shown the cursor itself. */
+    boolean mayMove() {
+        return !closed && !weft.isClosed() && (!polling || announcer.isCalling());
     }
 
     void checkIdle() {
@@ -481,8 +488,12 @@ public final class Reader implements AutoCloseable {
         if (closed || weft.isClosed()) {
             throw new IllegalStateException((closed ? "this reader" : "this reader's Weft") + " has been closed");
         }
+        settle();
+    }
+
+    private void settle() {
         if (transactions != null) {
-            transactions.checkUsable();
+            transactions.settle();
         }
     }
 }

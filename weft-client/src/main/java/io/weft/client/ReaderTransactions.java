@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A member's part in its {@link Transaction}s. It keeps true that a transaction commits all that the reader has returned or nothing,
  * and that after an abort all of that is returned again.
  *
- * <p>A transaction may end on any thread, which only notes that here. The application's thread acts on it before the reader's next step.
+ * <p>A transaction may end on any thread, which only notes that here. The application's thread acts on it in {@link #settle},
+ * before the reader does or tells anything else.
  */
 final class ReaderTransactions {
     private final Reader reader;
@@ -21,13 +22,17 @@ final class ReaderTransactions {
     private final Commits commits;
     private final Seeker seeker;
     private volatile Phase phase = Phase.NONE;
-    /** How far each slot was done before the transaction's commit was prepared. */
-    private long @Nullable [] doneBefore;
+
+    /** Why the open transaction can no longer be committed, once its application has been told. */
+    private volatile @Nullable Failure doom;
+
+    private List<Progress> prepared = List.of();
 
     private enum Phase {
         NONE,
         OPEN,
         COMMITTING,
+        COMMITTED,
         ABORTED,
         UNKNOWN
     }
@@ -41,7 +46,6 @@ final class ReaderTransactions {
 
     void onBegun() {
         checkNone();
-        doneBefore = null;
         phase = Phase.OPEN;
     }
 
@@ -51,9 +55,8 @@ final class ReaderTransactions {
         AssignedSlots owned = commits.owned();
         Receipt receipt = upTo == null ? reader.receipt() : upTo;
         boolean hasLostWork = owned.hasLostWork();
-        long[] done = owned.copyDone();
         List<Progress> progress = owned.finish(receipt.pass(), receipt.position());
-        doneBefore = done;
+        prepared = progress;
         phase = Phase.COMMITTING;
         if (hasLostWork
                 || !receipt.pass().slots().without(Progress.slotsOf(progress)).isEmpty()) {
@@ -64,54 +67,74 @@ final class ReaderTransactions {
                 : commits.store(progress, transaction).thenApply(pending -> List.of(group));
     }
 
-    void onCommitted() {
+    /** No transaction was begun after all, so the next one covers what the reader has returned. */
+    void onNotBegun() {
         phase = Phase.NONE;
     }
 
+    void onCommitted() {
+        phase = Phase.COMMITTED;
+    }
+
+    /** Comes once for a transaction, and no later than its application is told. */
     void onAborted() {
+        doom = null;
         phase = Phase.ABORTED;
+    }
+
+    /** The transaction is still open, and its end will take back whatever is returned until then. So nothing is. */
+    void onDoomed(Failure cause) {
+        doom = cause;
     }
 
     void onUnknown() {
         phase = Phase.UNKNOWN;
     }
 
-    /** After a loss it waits, since the application may yet accept that, which it must do from where it was told. */
-    void onEnded() {
-        if (seeker.kept() == Seeker.NOWHERE) {
-            rewindIfAborted();
-        }
+    /** Whether a poll that is under way must return no further message. */
+    boolean isAborted() {
+        return phase == Phase.ABORTED || doom != null;
     }
 
-    /** Comes before a seek. Returns true if that accepts a loss after an abort, and has been made: it passes no aborted message. */
-    boolean acceptsLoss(long position) {
-        boolean accepts =
-                phase == Phase.ABORTED && reader.isIdle() && position != Seeker.NOWHERE && position == seeker.kept();
-        if (accepts) {
-            seeker.seek(position);
-        }
-        rewindIfAborted();
-        return accepts;
-    }
-
-    private void rewindIfAborted() {
-        if (phase == Phase.ABORTED && reader.isIdle()) {
-            phase = Phase.NONE;
-            seeker.rewind(doneBefore == null ? commits.owned().copyDone() : doneBefore);
-        }
-    }
-
-    /** Comes before each of the reader's steps. */
-    void checkUsable() {
+    /** Brings the reader up to its transaction's outcome, or throws if there is none to go by. */
+    void settle() {
         Phase now = phase;
-        if (now == Phase.COMMITTING) {
-            throw new IllegalStateException("this reader's transaction is being committed: wait until that has ended");
-        } else if (now == Phase.UNKNOWN) {
-            throw new WeftException(
-                    Failure.Code.FENCED,
-                    "the outcome of this reader's last transaction is unknown, and so is its place: close it, and open another");
+        switch (now) {
+            case COMMITTING ->
+                throw new IllegalStateException(
+                        "this reader's transaction is being committed: wait until that has ended");
+            case UNKNOWN ->
+                throw new WeftException(
+                        Failure.Code.FENCED,
+                        "the outcome of this reader's last transaction is unknown, and so is its place: close it, and open another");
+            case COMMITTED -> {
+                phase = Phase.NONE;
+                commits.owned().onCommitted(prepared);
+            }
+            default -> {
+                if ((now == Phase.ABORTED || doom != null) && reader.mayMove()) {
+                    rewind(now);
+                }
+            }
         }
-        rewindIfAborted();
+    }
+
+    /** In a poll, before it hands over messages. A listener or another thread may have aborted. */
+    void settleInPoll() {
+        Failure cause = doom;
+        if (cause != null) {
+            throw new TransactionAbortedException(
+                    new Failure(cause.code(), cause.message() + ". Close it before you poll again"));
+        } else if (phase == Phase.ABORTED) {
+            rewind(Phase.ABORTED);
+        }
+    }
+
+    private void rewind(Phase from) {
+        if (from == Phase.ABORTED) {
+            phase = Phase.NONE;
+        }
+        seeker.rewind(group);
     }
 
     void checkNone() {

@@ -4,6 +4,7 @@ import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.ReadFailure;
 import io.weft.protocol.feed.Slots;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a reader's seeks. What one to a position means depends on whether the application was just given that position, by the
@@ -23,6 +24,12 @@ final class Seeker {
 
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
+
+    /** Set if an abort has taken the reader back from that loss. */
+    private @Nullable Loss lossAhead;
+
+    /** Where the reader stood at a loss. The {@code untouched} slots had nothing to take back. */
+    private record Loss(@Nullable ReadFailure failure, long[] floors, long reached, Slots untouched) {}
 
     private enum Kind {
         TO_EVERY_MESSAGE,
@@ -53,11 +60,7 @@ final class Seeker {
     void forgetTold() {
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
-    }
-
-    /** Where the last poll has said that reading can go on after a loss, or {@link #NOWHERE}. */
-    long kept() {
-        return keptPosition;
+        lossAhead = null;
     }
 
     boolean isToldPosition(long position) {
@@ -69,20 +72,45 @@ final class Seeker {
         supply.subscribe(told, true);
     }
 
-    /** Goes back to where the slots were done before a transaction. */
-    void rewind(long[] done) {
-        forgetTold();
+    /** Goes back to the last commit, with the losses that the group passes over there. One that was just told can still be accepted. */
+    void rewind(String group) {
         long reached = delivery.cursor().position();
+        toldPosition = NOWHERE;
+        if (keptPosition != NOWHERE && lossAhead == null) {
+            lossAhead = new Loss(
+                    delivery.inbox().failure(),
+                    owned.copyFloors(),
+                    reached,
+                    owned.slots().without(owned.uncommitted()));
+        }
         supply.stop(reached);
-        owned.rewind(done, reached);
+        Slots wereSought = owned.rewind(reached);
+        if (!wereSought.isEmpty()) {
+            accepted.acceptAsGroup(wereSought, group, owned.copyFloors());
+        }
         if (!owned.slots().isEmpty()) {
             supply.subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
         }
     }
 
     void seek(long position) {
+        if (position == keptPosition && lossAhead != null) {
+            acceptAfterRewind(lossAhead, position);
+            return;
+        }
         move(owned.slots(), position, position == keptPosition ? Kind.PAST_LOSS : Kind.TO_EVERY_MESSAGE);
         owned.tell(position);
+    }
+
+    /** It passes no aborted message. If those are lost too, that is told anew. */
+    private void acceptAfterRewind(Loss loss, long kept) {
+        forgetTold();
+        long reached = delivery.cursor().position();
+        supply.stop(reached);
+        accepted.acceptTold(owned.slots(), slot -> Math.max(loss.floors[slot], loss.reached), loss.failure);
+        soughtPosition = kept;
+        owned.resume(loss.untouched, kept, reached);
+        supply.subscribe(owned.lowest(), true);
     }
 
     void seek(Slots slots, long position) {
@@ -112,7 +140,7 @@ final class Seeker {
         }
         soughtPosition = moved.equals(owned.slots()) ? position : Math.max(soughtPosition, position);
         if (kind == Kind.PAST_LOSS) {
-            owned.resume(position, reached);
+            owned.resume(moved, position, reached);
         } else {
             owned.seek(moved, position, reached);
         }

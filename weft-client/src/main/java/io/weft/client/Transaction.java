@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Transaction implements AutoCloseable {
     private final Transactor.Epoch epoch;
     private final @Nullable ReaderTransactions reader;
     private final Staging staging = new Staging();
+    private final AtomicBoolean readerWentBack = new AtomicBoolean();
     private long messages;
     /** Set by the first call that ends it. */
     private @Nullable CompletableFuture<CommittedRun> outcome;
@@ -46,7 +48,7 @@ public final class Transaction implements AutoCloseable {
      * Adds a message. It waits while the transactor's buffer is full.
      *
      * @throws IllegalArgumentException if the message is too large or its topic's name is not valid. The transaction carries on
-     * @throws TransactionAbortedException if it is known that it can no longer be committed
+     * @throws TransactionAbortedException if it is known that it can no longer be committed. Close it before you poll again
      */
     public void publish(String topic, byte @Nullable [] key, byte @Nullable [] value) {
         publish(topic, key, value, List.of());
@@ -68,6 +70,7 @@ public final class Transaction implements AutoCloseable {
         checkOpen();
         Failure failure = staging.failure;
         if (failure != null) {
+            Optional.ofNullable(reader).ifPresent(told -> told.onDoomed(failure));
             throw new TransactionAbortedException(failure);
         }
         epoch.publisher().add(topic, routing, partition, timestampMs, key, headers, value, staging);
@@ -83,12 +86,12 @@ public final class Transaction implements AutoCloseable {
      *     a new one begins where the group turns out to be
      */
     public CommittedRun commit() {
-        return await(commitAsync());
+        return weft.await(commitAsync());
     }
 
     /** The same for what the reader had returned up to a receipt. It is aborted if any of the receipt's slots has moved. */
     public CommittedRun commit(Receipt receipt) {
-        return await(commitAsync(receipt));
+        return weft.await(commitAsync(receipt));
     }
 
     /** Its reader must not be used until the future is complete. */
@@ -108,9 +111,10 @@ public final class Transaction implements AutoCloseable {
      * been asked for, this only waits for that to end.
      */
     public void abort() {
-        await(abortAsync());
+        weft.await(abortAsync());
     }
 
+    /** Unless a commit has been asked for, the reader is back as soon as this returns. */
     public CompletableFuture<Void> abortAsync() {
         CompletableFuture<CommittedRun> ended = new CompletableFuture<>();
         synchronized (this) {
@@ -119,6 +123,7 @@ public final class Transaction implements AutoCloseable {
             }
             outcome = ended;
         }
+        takeReaderBack();
         if (messages == 0 || weft.isClosed()) {
             onAborted(AbortCause.ASKED.failure(), ended);
         } else {
@@ -131,7 +136,6 @@ public final class Transaction implements AutoCloseable {
     @Override
     public void close() {
         weft.awaitIfAllowed(abortAsync());
-        settleReader();
     }
 
     private CompletableFuture<CommittedRun> commitUpTo(@Nullable Receipt receipt) {
@@ -202,7 +206,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     private void onAborted(Failure cause, CompletableFuture<CommittedRun> ended) {
-        Optional.ofNullable(reader).ifPresent(ReaderTransactions::onAborted);
+        takeReaderBack();
         transactor.release();
         ended.completeExceptionally(new TransactionAbortedException(cause));
     }
@@ -214,16 +218,11 @@ public final class Transaction implements AutoCloseable {
         ended.completeExceptionally(new OutcomeUnknownException(cause));
     }
 
-    private <T> T await(CompletableFuture<T> ending) {
-        try {
-            return weft.await(ending);
-        } finally {
-            settleReader();
+    /** Only once, since the reader may have gone on by the time the cluster answers an abort. */
+    private void takeReaderBack() {
+        if (reader != null && !readerWentBack.getAndSet(true)) {
+            reader.onAborted();
         }
-    }
-
-    private void settleReader() {
-        Optional.ofNullable(reader).ifPresent(ReaderTransactions::onEnded);
     }
 
     private void checkOpen() {

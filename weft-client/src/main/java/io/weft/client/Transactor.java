@@ -82,6 +82,7 @@ public final class Transactor implements AutoCloseable {
     /**
      * Begins one that also commits for the group of a reader of the same {@link Weft}. It covers all that the reader has returned since its last commit, before this
      * call and after. Until it ends, only the reader's thread may commit or abort it, and the reader makes no other commit.
+     * If this throws, the reader stays where it is, and the next transaction covers the same messages.
      */
     public Transaction begin(Reader reader) {
         return weft.await(beginAsync(reader));
@@ -152,8 +153,8 @@ public final class Transactor implements AutoCloseable {
         CompletableFuture<Epoch> ready = epoch == null ? openEpoch() : CompletableFuture.completedFuture(epoch);
         return ready.thenApply(in -> begun(in, reader)).whenComplete((begun, thrown) -> {
             if (thrown != null) {
+                Optional.ofNullable(reader).ifPresent(ReaderTransactions::onNotBegun);
                 release();
-                Optional.ofNullable(reader).ifPresent(ReaderTransactions::onAborted);
             }
         });
     }

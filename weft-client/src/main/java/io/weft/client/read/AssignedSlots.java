@@ -23,6 +23,8 @@ public final class AssignedSlots {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
+    /** Where the last commit left the slots, or the group gave them. Only an accepted loss raises these otherwise. */
+    private final long[] committed = new long[Slots.COUNT];
     /** Where seeks have sent the slots. That is done as soon as all that was handed over is. */
     private final long[] sought = new long[Slots.COUNT];
     /** The end of each slot's highest message that the application was handed, and that no seek has taken back. */
@@ -37,6 +39,7 @@ public final class AssignedSlots {
     private Pass pass = new Pass(this, 0, Slots.NONE, floors);
     private Slots slots;
     private Slots lost = Slots.NONE;
+    private Slots soughtSinceCommit = Slots.NONE;
     private long[] skipped = {};
     private boolean lostWork;
     private @Nullable Assignment assignment;
@@ -91,6 +94,7 @@ public final class AssignedSlots {
             readSince[slot] = pass.number() + 1;
             setDone(slot, Math.min(done[slot], position));
         });
+        soughtSinceCommit = soughtSinceCommit.with(moved);
         beginPass(reached);
         seeks.add(pass.number(), moved, position);
         if (moved.equals(slots)) {
@@ -99,15 +103,16 @@ public final class AssignedSlots {
     }
 
     /**
-     * Gives up what is below a position, and reads the rest of what is uncommitted again. That takes back nothing that
+     * Has some slots give up what is below a position, and reads the rest of what is uncommitted again. That takes back nothing that
      * the application was handed, so its earlier positions still count. Reading must start afresh, at {@link #lowest}.
      */
-    public void resume(long position, long reached) {
-        slots.stream().forEach(slot -> {
+    public void resume(Slots of, long position, long reached) {
+        of.without(uncommitted()).stream().forEach(slot -> committed[slot] = Math.max(committed[slot], position));
+        of.stream().forEach(slot -> {
             sought[slot] = Math.max(sought[slot], position);
             setDone(slot, done[slot]);
-            floors[slot] = repeatsFrom(slot);
         });
+        slots.stream().forEach(slot -> floors[slot] = repeatsFrom(slot));
         beginPass(reached);
     }
 
@@ -162,6 +167,7 @@ public final class AssignedSlots {
                 heldSince[slot] = pass.number() + 1;
                 begin(slot, next.positions()[slot]);
             });
+            soughtSinceCommit = Slots.where(slot -> kept.has(slot) && soughtSinceCommit.has(slot));
             slots = next.slots();
             beginPass(position);
         }
@@ -185,7 +191,7 @@ public final class AssignedSlots {
         return Math.max(floors[slot], reached);
     }
 
-    long[] copyFloors() {
+    public long[] copyFloors() {
         return floors.clone();
     }
 
@@ -207,22 +213,32 @@ public final class AssignedSlots {
         return lostWork;
     }
 
-    public long[] copyDone() {
-        return done.clone();
+    /** Its slots that have handed over a message, or been sought, since their last commit. */
+    public Slots uncommitted() {
+        return Slots.where(slot -> slots.has(slot) && (soughtSinceCommit.has(slot) || committed[slot] < handed[slot]));
+    }
+
+    /** No abort takes these back: they are a plain commit's, or those of a transaction that has been committed. */
+    public void onCommitted(List<Progress> progress) {
+        Progress.copy(progress, committed);
+        soughtSinceCommit = soughtSinceCommit.without(Progress.slotsOf(progress));
     }
 
     /**
-     * Takes back all that was handed over beyond a {@link #copyDone copy} from this assignment, every seek past that, and every receipt. Reading must start
-     * afresh, at {@link #lowest}.
+     * Takes back all that was handed over since the last commit, every seek since, and every receipt. Returns the slots that had been
+     * sought. Reading must start afresh, at {@link #lowest}.
      */
-    public void rewind(long[] doneBefore, long reached) {
+    public Slots rewind(long reached) {
+        Slots wereSought = soughtSinceCommit;
+        soughtSinceCommit = Slots.NONE;
         slots.stream().forEach(slot -> {
             heldSince[slot] = pass.number() + 1;
-            begin(slot, doneBefore[slot]);
+            begin(slot, committed[slot]);
         });
         lostWork = false;
         beginPass(reached);
         passes.onAllSought();
+        return wereSought;
     }
 
     /**
@@ -295,6 +311,7 @@ public final class AssignedSlots {
     private void begin(int slot, long position) {
         floors[slot] = position;
         done[slot] = position;
+        committed[slot] = position;
         sought[slot] = 0;
         handed[slot] = 0;
         readSince[slot] = pass.number() + 1;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.OutcomeUnknownException;
 import io.weft.client.Reader;
@@ -27,6 +28,7 @@ import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -231,6 +233,75 @@ class GroupCommitTest {
                 .hasSize(INPUT.size() + 1);
     }
 
+    @Test
+    void aLossCanStillBeAcceptedOnceTheReaderHasShownThatItIsBack() {
+        Reader reader = member(desk.weft);
+        Transaction transaction = begin(reader);
+        TrimmedException told = trimAhead(reader);
+
+        desk.await(transaction.abortAsync());
+        assertThat(reader.position()).isZero();
+        reader.seek(told.start());
+        desk.await(begin(reader).abortAsync());
+
+        assertThat(desk.poll(reader)).containsExactly("kept");
+    }
+
+    @Test
+    void anAbortTakesBackTheLossesThatASeekToWhatIsKeptPassedOver() {
+        desk.publish("gone", List.of("lost"));
+        Reader reader = desk.await(desk.weft.reader().topics("gone").group("g").openAsync());
+        assertThat(desk.poll(reader)).containsExactly("lost");
+        Transaction transaction = begin(reader);
+        desk.await(desk.weft.admin().topics().delete("gone"));
+        desk.run(5_000);
+        reader.seekToKept(0);
+        assertThat(desk.poll(reader)).isEmpty();
+
+        desk.await(transaction.abortAsync());
+
+        assertThatThrownBy(() -> desk.poll(reader)).isInstanceOf(TrimmedException.class);
+    }
+
+    @Test
+    void anAbortInAPollsHandlerEndsThatPoll() {
+        Reader reader = member(desk.weft);
+        Transaction transaction = begin(reader);
+        int shown = 0;
+        while (shown == 0) {
+            desk.run(1_000);
+            shown = reader.poll(Duration.ZERO, view -> transaction.abortAsync());
+        }
+
+        assertThat(shown).isOne();
+        assertThat(desk.poll(reader)).isEqualTo(INPUT);
+    }
+
+    @Test
+    void afterAnAbortInAListenerThatPollGoesOnFromTheLastCommit() {
+        List<Transaction> open = new ArrayList<>();
+        Reader reader = desk.await(desk.weft
+                .reader()
+                .topics("in")
+                .group("g")
+                .sharedByKey()
+                .listener(new GroupListener() {
+                    @Override
+                    public void onRevoked(Reader same, Set<Integer> slots) {
+                        open.forEach(Transaction::abortAsync);
+                        same.commitAsync();
+                    }
+                })
+                .openAsync());
+        assertThat(desk.poll(reader)).isEqualTo(INPUT);
+        open.add(begin(reader));
+
+        Reader second = member(desk.weft);
+
+        assertThat(Stream.concat(desk.poll(reader).stream(), desk.poll(second).stream()))
+                .containsExactlyInAnyOrderElementsOf(INPUT);
+    }
+
     /** It could be of another cluster, or of a user whom the transactor's shard tells nothing. */
     @Test
     void aReaderOfAnotherClientIsRefused() {
@@ -239,6 +310,15 @@ class GroupCommitTest {
         assertThatThrownBy(() -> transactor.beginAsync(foreign)).hasMessageContaining("the same Weft");
 
         desk.await(desk.stage(transactor, "goes on").commitAsync());
+    }
+
+    /** Trims all that the reader has yet to return, but for a last message. */
+    private TrimmedException trimAhead(Reader reader) {
+        reader.freeBuffers();
+        desk.await(desk.weft.admin().trim(desk.publishKilobytes(300) + 1));
+        desk.publish("in", List.of("kept"));
+        desk.run(5_000);
+        return catchThrowableOfType(TrimmedException.class, () -> desk.poll(reader));
     }
 
     private Reader member(Weft weft) {
