@@ -76,6 +76,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [ops-recovery-drops-log-that-disks-have](ops-recovery-drops-log-that-disks-have.md) | After a recovery of voters, that of a lost segment deleted all the log before it |
 | [record-old-voter-after-raise-reuses-positions](record-old-voter-after-raise-reuses-positions.md) | After a raise of f from 0, one old disk acknowledged positions a second time |
 | [stress-one-reader-of-compressed-batches-stops-every-node](stress-one-reader-of-compressed-batches-stops-every-node.md) | A filtered reader of well-compressed batches ran every small node out of memory |
+| [report-python-member-hangs-at-exit](report-python-member-hangs-at-exit.md) | A Python program with a busy member never exited |
+| [thin-cancelled-wait-cuts-members-callback](thin-cancelled-wait-cuts-members-callback.md) | A cancelled wait cut a Python member's callback short, and a loss went untold |
+| [thin-long-bookmark-dropped-false-loss](thin-long-bookmark-dropped-false-loss.md) | HTTP cut a long bookmark to its position, and its reader was told of a false loss |
+| [thin-proxys-json-error-says-nothing-stored](thin-proxys-json-error-says-nothing-stored.md) | A proxy's error in JSON made a publisher say for certain that a stored message was not stored |
+| [thin-read-of-compacted-topic-lacks-live-keys](thin-read-of-compacted-topic-lacks-live-keys.md) | A finished read in Python or Node.js lacked live keys of a compacted topic |
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
 | [stranded-leader-takes-follower-for-dead](stranded-leader-takes-follower-for-dead.md) | A leader whose links lost large packets kept the lead, if one follower never got a beat |
 | [waiting-cluster-spends-its-cores-on-handshakes](waiting-cluster-spends-its-cores-on-handshakes.md) | Clients and voters dialed waiting nodes so often that a start on few cores took over 30 s |

@@ -32,7 +32,7 @@ export class Weft {
     const headers: Transport["headers"] = token ? { Authorization: `Bearer ${token.trim()}` } : {};
     for (const [name, value] of Object.entries(headers)) http.validateHeaderValue(name, value);
     const agent = isSecure ? new https.Agent({ ...tls, keepAlive: true }) : new http.Agent({ keepAlive: true });
-    this.#transport = { nodes, agent, headers, timeoutMs, routes: new Set(), isClosed: false };
+    this.#transport = { nodes, agent, headers, timeoutMs, routes: new Set(), hasBeenAnswered: false, isClosed: false };
   }
 
   publisher(options: PublisherOptions = {}): Promise<Publisher> {

@@ -28,7 +28,7 @@ export function errorOf({ error, message, ...details }: ErrorLine): WeftError {
 }
 
 export function isPassing(error: WeftError): boolean {
-  return ["unreachable", "unavailable", "throttled", "timeout", "unknown_outcome"].includes(error.code);
+  return ["unreachable", "untrusted", "unavailable", "throttled", "timeout", "unknown_outcome"].includes(error.code);
 }
 
 /** Throws anything else again. */

@@ -17,6 +17,8 @@ const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const SILENCE_STEP_MS = 1000;
 const NEWLINE = 10;
+// A bookmark comes in a header, and grows with the number of topics.
+const HEADER_BYTES = 1 << 20;
 
 type Parameter = string | number | boolean | Uint8Array | readonly string[] | null | undefined;
 export type Parameters = Record<string, Parameter>;
@@ -37,6 +39,7 @@ export interface Transport {
   timeoutMs: number;
   /** Those that are open. */
   routes: Set<Route>;
+  hasBeenAnswered: boolean;
   isClosed: boolean;
 }
 
@@ -152,6 +155,7 @@ export class Route {
       path: node.pathname.replace(/\/$/, "") + path,
       headers: { ...transport.headers, ...headers },
       agent: transport.agent,
+      maxHeaderSize: HEADER_BYTES,
       signal: this.signal,
     });
     // An error after the answer has begun also ends that, which reports it.
@@ -159,11 +163,15 @@ export class Route {
     const timer = setTimeout(() => request.destroy(new Error("no answer")), limitMs);
     try {
       const [answer] = (await once(request.end(body), "response")) as [IncomingMessage];
-      if (answer.statusCode !== 200) throw refusal(node, answer.statusCode ?? 0, await text(answer));
+      transport.hasBeenAnswered = true;
+      if (answer.statusCode !== 200) throw refusal(node, answer, await text(answer));
       return await use(answer);
     } catch (cause) {
-      if ((request.socket as TLSSocket | null)?.authorizationError) {
-        throw new WeftError("untrusted", `${node.origin}: ${(cause as Error).message}: give the cluster's ca.pem`);
+      // A socket also has that field if it was told to go on without trust.
+      const distrust: unknown = (request.socket as TLSSocket | null)?.authorizationError;
+      const { code, message } = cause as NodeJS.ErrnoException;
+      if (distrust && distrust === (code ?? message)) {
+        throw new WeftError("untrusted", `${node.origin}: ${message}: give the cluster's ca.pem`);
       }
       throw this.#failure(cause, index);
     } finally {
@@ -180,16 +188,13 @@ export class Route {
   }
 }
 
-function refusal(node: URL, status: number, body: string): WeftError {
-  try {
-    const line: ErrorLine = JSON.parse(body);
-    if (typeof line.error === "string" && typeof line.message === "string") return errorOf(line);
-  } catch {
-    // It is a proxy's answer, which says nothing of what was stored.
-  }
+function refusal(node: URL, { statusCode: status = 0, headers }: IncomingMessage, body: string): WeftError {
+  // A proxy's answer may look like Weft's, and says nothing of what was stored.
+  const isOwn = "weft-error" in headers || "weft-history" in headers;
+  if (isOwn && headers["content-type"]?.startsWith("application/json")) return errorOf(JSON.parse(body) as ErrorLine);
   const isGone = status >= 500 || status === 408 || status === 429;
   const reason = `${node.origin} answered ${status}: ${JSON.stringify(body.slice(0, 200).trim())}`;
-  return new WeftError(isGone ? "unreachable" : "invalid", reason, !isGone);
+  return new WeftError(isGone ? "unreachable" : "invalid", reason, isOwn && !isGone);
 }
 
 /** A stream's lines as they come, in lists, each with its size in bytes. */
@@ -204,6 +209,8 @@ export interface Lines<T> {
 export class Retries {
   readonly #route: Route;
   readonly #deadlineMs: number;
+  readonly #tried = new Set<number>();
+  #untrusted: WeftError | undefined;
   #index: number;
   #pauseMs = FIRST_PAUSE_MS;
 
@@ -216,6 +223,14 @@ export class Retries {
   /** Throws the error if no attempt is to follow. */
   async after(error: WeftError, mayPass = false): Promise<void> {
     if (!(mayPass || isPassing(error)) || performance.now() >= this.#deadlineMs) throw error;
+    this.#tried.add(this.#index);
+    if (error.code === "untrusted") this.#untrusted = error;
+    const { hasBeenAnswered, nodes } = this.#route.transport;
+    // One node's certificate may have ended. If no node has ever been trusted, the CA is the wrong one.
+    if (this.#untrusted && !hasBeenAnswered && this.#tried.size === nodes.length) {
+      this.#untrusted.certain = error.certain;
+      throw this.#untrusted;
+    }
     log("trying again after %s: %s", error.code, error.message);
     this.#route.leave(this.#index);
     await sleep((this.#pauseMs * (1 + Math.random())) / 2);

@@ -65,7 +65,9 @@ export class Reader implements AsyncIterable<Message> {
 
   async #connect(retries: Retries): Promise<void> {
     const { topics: topic, key, follow } = this.#options;
-    const parameters = { topic, key, follow, heartbeat: follow, bookmark: !follow, terse: true };
+    // A read with no count is one page, whose end stays where it was though compaction replaces a message by a later one.
+    const count = follow ? undefined : Number.MAX_SAFE_INTEGER;
+    const parameters = { topic, key, count, follow, heartbeat: follow, bookmark: !follow, terse: true };
     for (;;) {
       const path = target("/v1/messages", { ...parameters, from: this.bookmark, history: this.history });
       try {

@@ -269,7 +269,7 @@ test("publishers and members keep to their history", async () => {
   const node = http.createServer((request, answer) => {
     const required = new URL(request.url ?? "", "http://node").searchParams.get("history") ?? history;
     const line = { position: 0, topic: "t", headers: [], timestamp: 0, receipt: "r" };
-    answer.writeHead(required === history ? 200 : 412, { "Weft-History": history });
+    answer.writeHead(required === history ? 200 : 412, { "Weft-History": history, "Content-Type": "application/json" });
     answer.end(`${JSON.stringify(required === history ? line : { error: "other_history", message: "" })}\n`);
   });
   node.listen(port + 2, host);
@@ -283,6 +283,68 @@ test("publishers and members keep to their history", async () => {
       for (let left = 10; left > 0; left--) await next(member);
     };
     await assert.rejects(readOn, { code: "other_history" });
+  } finally {
+    client.close();
+    node.close();
+  }
+});
+
+test("a proxy's error is never certain", async () => {
+  const cases = [
+    { status: 504, error: "Gateway Timeout", code: "unreachable" },
+    { status: 503, error: "unavailable", code: "unreachable" },
+    { status: 400, error: "full", code: "invalid" },
+  ];
+  for (const { status, error, code } of cases) {
+    const proxy = http.createServer((_, answer) => {
+      answer.writeHead(status, { "Content-Type": "application/json" }).end(JSON.stringify({ error, message: error }));
+    });
+    await once(proxy.listen(port + 2, host), "listening");
+    const client = new Weft({ servers: `${host}:${port + 2}`, timeoutMs: 200 });
+    try {
+      await assert.rejects((await client.publisher()).publish({ topic: "t", value: "a" }), { code, certain: false });
+    } finally {
+      client.close();
+      await once(proxy.close(), "close");
+    }
+  }
+});
+
+test("an untrusted node leads to the next", async () => {
+  const misnamed = net.createServer((client) => link.server.emit("connection", client));
+  await once(misnamed.listen(port + 1, "127.0.0.77").unref(), "listening");
+  /** @param {string[]} servers */
+  const open = async (...servers) => {
+    const client = new Weft({ servers, tls, token });
+    await client.reader({ topics: [topic] }).finally(() => client.close());
+  };
+  for (let left = 12; left > 0; left--) await open(`127.0.0.77:${port + 1}`, server);
+  await assert.rejects(open(`127.0.0.77:${port + 1}`), { code: "untrusted" });
+  misnamed.close();
+});
+
+test("a failure is not blamed on trust that was not asked for", async () => {
+  const unverified = { ca: [], rejectUnauthorized: false };
+  const client = new Weft({ servers: `${host}:${port + 1}`, tls: unverified, token });
+  try {
+    await assert.rejects(client.reader({ start: "nonsense" }), { code: "invalid" });
+  } finally {
+    client.close();
+  }
+});
+
+test("a read to the end asks for more than a page, and keeps a long bookmark", async () => {
+  const bookmark = `7.${"A".repeat(20_000)}`;
+  let count = 0;
+  const node = http.createServer((request, answer) => {
+    count = Number(new URL(request.url ?? "", "http://node").searchParams.get("count"));
+    answer.writeHead(200, { "Weft-Bookmark": bookmark }).end(`${JSON.stringify({ from: bookmark })}\n`);
+  });
+  await once(node.listen(port + 2, host), "listening");
+  const client = new Weft({ servers: `${host}:${port + 2}`, timeoutMs: 1000 });
+  try {
+    assert.equal((await client.reader()).bookmark, bookmark);
+    assert.ok(count > 2 ** 50);
   } finally {
     client.close();
     node.close();

@@ -18,6 +18,7 @@ from weft import Loss, Member, Message, Weft, WeftError
 SERVER = os.environ["WEFT_SERVER"]
 HOST, PORT = SERVER.split(":")[0], int(SERVER.split(":")[1])
 CA, TOKEN = os.environ["WEFT_CA_FILE"], Path(os.environ["WEFT_TOKEN_FILE"]).read_text()
+OWN = {"Weft-Error": "true"}
 
 
 async def command(*words: object) -> str:
@@ -255,7 +256,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def serve(request: web.BaseRequest) -> web.Response:
             if request.query.get("history", history) != history:
-                return web.json_response({"error": "other_history", "message": ""}, status=412)
+                return web.json_response({"error": "other_history", "message": ""}, status=412, headers=OWN)
             line = dict(position=0, topic="t", key=None, value=None, headers=[], timestamp=0, receipt="r")
             return web.Response(text=json.dumps(line) + "\n", headers={"Weft-History": history})
 
@@ -271,6 +272,77 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 async with asyncio.timeout(10):
                     async for _ in member:
                         pass
+
+    async def test_a_proxys_error_is_never_certain(self) -> None:
+        status, error = 0, ""
+
+        async def serve(_: web.BaseRequest) -> web.Response:
+            return web.json_response({"error": error, "message": error}, status=status)
+
+        proxy = await asyncio.get_running_loop().create_server(web.Server(serve), HOST, PORT + 2)
+        self.addCleanup(proxy.close)
+        cases = (504, "Gateway Timeout", "unreachable"), (503, "unavailable", "unreachable"), (400, "full", "invalid")
+        for case in cases:
+            status, error, code = case
+            with self.assertRaises(WeftError) as caught:
+                async with Weft(f"{HOST}:{PORT + 2}", timeout=0.2) as weft, weft.publisher() as publisher:
+                    await publisher.publish("t", "a")
+            self.assertEqual((caught.exception.code, caught.exception.certain), (code, False))
+
+    async def test_an_untrusted_node_leads_to_the_next(self) -> None:
+        server = await asyncio.start_server(self.link.serve, "127.0.0.77", PORT + 1)
+        self.addCleanup(server.close)
+        for _ in range(12):
+            async with Weft([f"127.0.0.77:{PORT + 1}", SERVER], tls=CA, token=TOKEN) as weft, weft.reader(self.topic):
+                pass
+        with self.assertRaisesRegex(WeftError, "untrusted"):
+            async with Weft(f"127.0.0.77:{PORT + 1}", tls=CA, token=TOKEN) as weft, weft.reader(self.topic):
+                pass
+
+    async def test_a_cancelled_wait_lets_a_callback_finish(self) -> None:
+        positions, events = await self.fill(1), list[str]()
+
+        async def load(_: frozenset[int]) -> None:
+            events.append("begun")
+            await asyncio.sleep(0.3)
+            events.append("loaded")
+
+        member = await self.join(on_assigned=load)
+        message = None
+        while not message:
+            with suppress(TimeoutError):
+                message = await asyncio.wait_for(anext(member), 0.02)
+        self.assertEqual((events, [message.position]), (["begun", "loaded"], positions))
+
+    async def test_a_member_leaves_when_all_tasks_are_cancelled(self) -> None:
+        await self.fill(1)
+        others, has_committed = asyncio.all_tasks(), asyncio.Event()
+
+        async def work() -> None:
+            async with Weft(SERVER, tls=CA, token=TOKEN) as weft, weft.member(self.topic, self.topic) as member:
+                member.commit(await anext(member))
+                has_committed.set()
+                await anext(member)
+
+        worker = asyncio.create_task(work())
+        await has_committed.wait()
+        for task in asyncio.all_tasks() - others:
+            task.cancel()
+        await until(worker.done)
+        self.assertTrue(worker.cancelled())
+
+    async def test_a_read_to_the_end_asks_for_more_than_a_page_and_keeps_a_long_bookmark(self) -> None:
+        bookmark, counts = "7." + "A" * 20_000, list[int]()
+
+        async def serve(request: web.BaseRequest) -> web.Response:
+            counts.append(int(request.query["count"]))
+            return web.Response(text=json.dumps({"from": bookmark}) + "\n", headers={"Weft-Bookmark": bookmark})
+
+        node = await asyncio.get_running_loop().create_server(web.Server(serve), HOST, PORT + 2)
+        self.addCleanup(node.close)
+        async with Weft(f"{HOST}:{PORT + 2}", timeout=1) as weft, weft.reader("t") as reader:
+            self.assertEqual(reader.bookmark, bookmark)
+        self.assertGreater(counts[0], 1 << 50)
 
     async def test_deleted_messages_are_an_error_unless_accepted(self) -> None:
         positions, losses = await self.fill(10), list[Loss]()

@@ -6,6 +6,7 @@ import orjson
 
 from ._errors import WeftError
 from ._http import Route
+from ._step import start_task
 
 
 class Commits:
@@ -72,7 +73,7 @@ class Commits:
     def _want(self, number: int, receipt: str) -> None:
         self._wanted, self._wanted_receipt = number, receipt
         if not self._task and not self._has_ended:
-            self._task = asyncio.create_task(self._store())
+            self._task = start_task(self._store(), self._on_failure)
 
     async def _store(self) -> None:
         while (number := self._wanted) > self._answered or self._asks_for_more:

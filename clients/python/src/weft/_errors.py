@@ -1,6 +1,6 @@
 from typing import Any
 
-_PASSING = {"unreachable", "unavailable", "throttled", "timeout", "unknown_outcome"}
+_PASSING = {"unreachable", "untrusted", "unavailable", "throttled", "timeout", "unknown_outcome"}
 
 
 class WeftError(Exception):

@@ -7,7 +7,7 @@ import random
 import ssl
 import time
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -28,6 +28,9 @@ _TURN = 0.002
 # A larger body is written in pieces.
 _WRITE_BYTES = 1 << 20
 
+# A bookmark comes in a header, and grows with the number of topics.
+_HEADER_BYTES = 1 << 20
+
 
 def target(path: str, parameters: Mapping[str, object]) -> str:
     """Leaves out parameters that are None or False. A list gives its parameter many times."""
@@ -43,11 +46,13 @@ class Transport:
     def __init__(self, nodes: Sequence[str], tls: ssl.SSLContext | None, token: str | None, timeout: float) -> None:
         self.nodes = nodes
         self.timeout = timeout
+        self.has_been_answered = False
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls or True),
             timeout=aiohttp.ClientTimeout(),
             headers={"Authorization": f"Bearer {token}"} if token else None,
             read_bufsize=1 << 18,
+            max_field_size=_HEADER_BYTES,
         )
 
 
@@ -113,18 +118,19 @@ class Route:
         url = URL(self.transport.nodes[self.index] + path, encoded=True)
         data = io.BytesIO(body) if body and len(body) > _WRITE_BYTES else body
         answer = await self.transport.session.request(method, url, data=data, headers=headers, allow_redirects=False)
+        self.transport.has_been_answered = True
         if answer.status == 200:
             return answer
         async with answer:
             text = await answer.text(errors="replace")
-        try:
-            error = error_of(orjson.loads(text))
-        except (ValueError, KeyError, TypeError):
-            # A proxy's answer says nothing of what was stored.
-            is_gone = answer.status >= 500 or answer.status in (408, 429)
-            reason = f"{url.origin()} answered {answer.status}: {text[:200].strip()!r}"
-            error = WeftError("unreachable" if is_gone else "invalid", reason, not is_gone)
-        raise error
+        # A proxy's answer may look like Weft's, and says nothing of what was stored.
+        is_own = "Weft-Error" in answer.headers or "Weft-History" in answer.headers
+        if is_own:
+            with suppress(ValueError, KeyError, TypeError):
+                raise error_of(orjson.loads(text))
+        is_gone = answer.status >= 500 or answer.status in (408, 429)
+        reason = f"{url.origin()} answered {answer.status}: {text[:200].strip()!r}"
+        raise WeftError("unreachable" if is_gone else "invalid", reason, is_own and not is_gone)
 
     @contextmanager
     def _unreachable(self, index: int | None = None) -> Iterator[None]:
@@ -169,11 +175,20 @@ class Retries:
         self._index = route.index
         self._deadline = time.monotonic() + patience
         self._pause = _FIRST_PAUSE
+        self._tried: set[int] = set()
+        self._untrusted: WeftError | None = None
 
     async def after(self, error: WeftError, may_pass: bool = False) -> None:
         """Raises the error if no attempt is to follow."""
         if not (may_pass or is_passing(error)) or time.monotonic() >= self._deadline:
             raise error
+        self._tried.add(self._index)
+        self._untrusted = error if error.code == "untrusted" else self._untrusted
+        transport = self._route.transport
+        # One node's certificate may have ended. If no node has ever been trusted, the CA is the wrong one.
+        if self._untrusted and not transport.has_been_answered and len(self._tried) == len(transport.nodes):
+            self._untrusted.certain = error.certain
+            raise self._untrusted
         _log.info("Trying again after %s", error)
         self._route.leave(self._index)
         await asyncio.sleep(self._pause * random.uniform(0.5, 1))

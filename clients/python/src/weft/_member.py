@@ -10,7 +10,7 @@ from ._errors import WeftError
 from ._http import Lines, Retries, Route, Turns, target
 from ._messages import Loss, Message
 from ._reader import SILENCE, Callback, call
-from ._step import Step
+from ._step import Step, start_task
 
 _READ_AHEAD_BYTES = 16 << 20
 
@@ -34,7 +34,7 @@ class _Stream:
         self._lines = lines
         self._size = 0
         self._room = asyncio.Event()
-        self._task = asyncio.create_task(self._read())
+        self._task = start_task(self._read(), self.end)
 
     def take(self) -> dict[str, Any]:
         line, size = self.queue.popleft()
@@ -92,6 +92,8 @@ class Member:
         self._is_closed = False
         self._retries: Retries | None = None
         self._rejoining = Step(self._rejoin)
+        self._notice: dict[str, Any] | None = None
+        self._telling = Step(self._tell)
         self._turns = Turns()
 
     async def __aenter__(self) -> Self:
@@ -103,6 +105,7 @@ class Member:
         self._is_closed = True
         try:
             await self._rejoining.stop()
+            await self._telling.stop()
             with suppress(WeftError):
                 await self.flush()
         finally:
@@ -130,17 +133,17 @@ class Member:
         if self._turns.is_over():
             await self._turns.give_way()
         while (stream := self._stream) and not self._is_closed:
-            if stream.queue:
+            if self._notice:
+                await self._telling.wait()
+            elif stream.queue:
                 line = stream.take()
                 self._retries = None
                 if "position" in line:
                     return Message(line, (stream.commits, stream.commits.on_message(line["receipt"]), line["receipt"]))
                 if line.get("notice") == "lost":
                     stream.commits.on_lost()
-                await self._on_notice(line)
-                stream.commits.on_notice(line["receipt"])
+                self._notice = line
             elif stream.error:
-                await self._lose(self.slots)
                 await self._rejoining.wait()
             else:
                 stream.commits.on_starved()
@@ -148,8 +151,16 @@ class Member:
                 await stream.news.wait()
         raise StopAsyncIteration
 
+    async def _tell(self) -> None:
+        """No message follows a notice, and no commit passes it, until its callback has returned."""
+        if self._stream and self._notice:
+            await self._on_notice(self._notice)
+            self._stream.commits.on_notice(self._notice["receipt"])
+            self._notice = None
+
     async def _rejoin(self) -> None:
         if self._stream and self._stream.error and not self._is_closed:
+            await self._lose(self.slots)
             self._retries = self._retries or Retries(self._route, math.inf)
             await self._retries.after(self._stream.error)
             await self._join(self._retries)

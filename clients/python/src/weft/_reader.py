@@ -17,6 +17,9 @@ Callback = Callable[[T], object] | None
 SILENCE = 10.0
 _SILENCE_WITHOUT_HEARTBEATS = 60.0
 
+# A read with no count is one page, whose end stays where it was though compaction replaces a message by a later one.
+_ALL = 1 << 62
+
 
 async def call(callback: Callback[T], argument: T) -> None:
     if callback and inspect.isawaitable(result := callback(argument)):
@@ -43,6 +46,7 @@ class Reader:
             "follow": follow,
             "heartbeat": follow,
             "bookmark": not follow,
+            "count": None if follow else _ALL,
             "terse": True,
         }
         self._follow = follow

@@ -2,6 +2,20 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from ._errors import WeftError
+
+
+def start_task(work: Coroutine[Any, Any, None], on_cancelled: Callable[[WeftError], None]) -> asyncio.Task[None]:
+    """A program that ends cancels every task, and whoever waits for this one's results must hear of that."""
+
+    def check(task: asyncio.Task[None]) -> None:
+        if task.cancelled():
+            on_cancelled(WeftError("closed", "its task was cancelled", False))
+
+    task = asyncio.create_task(work)
+    task.add_done_callback(check)
+    return task
+
 
 class Step:
     """Work that goes on when the wait for it is cancelled, as by `asyncio.wait_for`. The next wait takes it up."""

@@ -212,6 +212,10 @@ final class Exchange {
     void answer(Answer answer) {
         if (isOpen()) {
             keepAlive &= received;
+            if (answer.status().code() >= HttpResponseStatus.BAD_REQUEST.code()) {
+                // A proxy's own errors can look the same, and say nothing of what was stored.
+                answerHeaders.set("weft-error", true);
+            }
             answerHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
             channel.write(head(answer.status(), answer.type()));
             finish(new DefaultLastHttpContent(Unpooled.wrappedBuffer(answer.body())));

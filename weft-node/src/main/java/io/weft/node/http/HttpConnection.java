@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes an {@link Exchange} of each request, one at a time. A pipelined request is dropped, and the connection ends after the answer before it. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    /** A read names its topics, and a bookmark with some 60 characters for each that has hidden messages. */
+    private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
+
     private static final Pattern WHOLE_URL = Pattern.compile("(?i)https?://([!-~&&[^/?#]]*+)/?(.*)");
 
     private final Deadline deadline;
@@ -38,7 +42,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     static void serve(Channel channel, Loop loop, Consumer<Exchange> router) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpConnection(channel, loop, router));
+        HttpDecoderConfig limits = new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES);
+        channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(channel, loop, router));
     }
 
     @Override

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRequest implements Throttle.Waiter {
     static final String KEPT = "kept:";
 
-    /** A longer bookmark would not fit in a URL. */
+    /** Proxies refuse long headers, so a longer bookmark is in one only if the request asks for bookmarks. */
     private static final int MAX_BOOKMARK_CHARS = 2048;
 
     private static final int BUFFER_BYTES = 1 << 20;
@@ -175,7 +175,11 @@ final class ReadRequest implements Throttle.Waiter {
         reader = opened;
         Sockets.showProgress(exchange.channel());
         if (member == null) {
-            exchange.answerHeaders().set("weft-from", opened.position()).set("weft-bookmark", bookmark());
+            exchange.answerHeaders().set("weft-from", opened.position());
+            String bookmark = bookmark();
+            if (endsWithBookmark || beatsWithLines || bookmark.length() <= MAX_BOOKMARK_CHARS) {
+                exchange.answerHeaders().set("weft-bookmark", bookmark);
+            }
         }
         if (!follow && wanted == Long.MAX_VALUE) {
             stateEnd(opened);
@@ -200,12 +204,9 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     private String bookmark() {
-        Reader source = Objects.requireNonNull(reader);
-        if (afterLoss != null) {
-            return Long.toString(afterLoss.refused());
-        }
-        String whole = source.bookmark().toString();
-        return whole.length() <= MAX_BOOKMARK_CHARS ? whole : Long.toString(source.position());
+        return afterLoss == null
+                ? Objects.requireNonNull(reader).bookmark().toString()
+                : Long.toString(afterLoss.refused());
     }
 
     private void stateEnd(Reader source) {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpHeaders;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -93,6 +94,31 @@ class GoingOnTest {
         assertThat(keys(get(query + began.replaceFirst("\\d+", Long.toString(first + 1)))))
                 .containsExactly("c");
         assertThat(user.get(query + (first + 1)).statusCode()).isEqualTo(410);
+    }
+
+    @Test
+    void aLongBookmarkIsNeverShortened() throws IOException {
+        long first = publish("ledger", "a", "v");
+        StringBuilder query = new StringBuilder("topic=ledger");
+        for (int i = 0; i < 100; i++) {
+            hideThrough("expired-" + i, publish("expired-" + i, "b", "v"));
+            query.append("&topic=expired-").append(i);
+        }
+        publish("ledger", "c", "v");
+        String page = query + "&count=1&from=kept:" + first;
+
+        HttpResponse<String> answer = user.get(page + "&bookmark=true");
+
+        String next = parse(answer.body()).get(1).get("from").asText();
+        assertThat(keys(get(query + "&from=" + next))).containsExactly("c");
+        assertThat(answer.headers().firstValue("Weft-Bookmark").orElseThrow()).hasSizeGreaterThan(4096);
+        assertThat(user.get(page).headers().firstValue("Weft-Bookmark")).isEmpty();
+    }
+
+    @Test
+    void onlyAnErrorIsMarkedAsWeftsOwn() {
+        assertThat(user.get("from=nonsense").headers().firstValue("Weft-Error")).isPresent();
+        assertThat(user.get("from=end").headers().firstValue("Weft-Error")).isEmpty();
     }
 
     @Test
