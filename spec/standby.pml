@@ -88,11 +88,14 @@ end_:
         take(c, 1)
 #else
         role[c] = STANDBY;
+        ceiling[c] = end[c] + WINDOW - 1;
         switches[c]++
 #endif
       :: else -> take(c, 0)
       fi
     }
+  /* A smaller window lowers the primary's ceiling, and so does a hand-over, above. */
+  :: d_step { role[c] == PRIMARY && ceiling[c] > end[c] -> ceiling[c]-- }
   :: d_step { asks[1 - c] && OWES_LAST_CUT(c) -> take(c, 1) }
   :: d_step {
       copies[c] ->

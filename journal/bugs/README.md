@@ -326,6 +326,13 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [groups-seek-of-one-slot-alarms-the-others](groups-seek-of-one-slot-alarms-the-others.md) | A seek of one slot made the others throw for messages that they passed over |
 | [groups-seek-to-kept-throws-after-trim](groups-seek-to-kept-throws-after-trim.md) | `seekToKept` below the log's start threw |
 | [groups-seek-to-snapshot-hides-later-loss](groups-seek-to-snapshot-hides-later-loss.md) | A seek to a snapshot after a `TrimmedException` skipped hidden messages beyond it |
+| [standby-withdrawn-trim-happens-after-promotion](standby-withdrawn-trim-happens-after-promotion.md) | A promoted standby carried out a trim that had been reported as withdrawn |
+| [standby-damaged-open-copy-counts-as-good](standby-damaged-open-copy-counts-as-good.md) | A standby counted a damaged open copy as repaired, and one lost disk then lost messages |
+| [standby-window-stops-bounding-the-loss](standby-window-stops-bounding-the-loss.md) | `follow.window` stopped bounding the loss after two switches, or when it was lowered |
+| [standby-lag-forgotten-at-election](standby-lag-forgotten-at-election.md) | After an election, the primary said that a dead standby was a second behind |
+| [standby-switch-to-stopped-log](standby-switch-to-stopped-log.md) | A switch handed a healthy log to a standby that had lost segments |
+| [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
+| [standby-promoted-unawares](standby-promoted-unawares.md) | Promoting a detached standby, or both sides of a switch, gave positions twice |
 | [standby-takes-over-and-keeps-less](standby-takes-over-and-keeps-less.md) | A standby that kept less than its primary took over, and messages and offsets were deleted |
 | [standby-small-faults](standby-small-faults.md) | A standby's status miscounted or hid the cause, a POST hung, and racks were not compared |
 | [failback-drops-the-last-copy](failback-drops-the-last-copy.md) | An old primary failed back to one that had lost a segment or was rolled back, and dropped the only good log |

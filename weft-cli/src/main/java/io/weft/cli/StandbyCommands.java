@@ -35,7 +35,7 @@ final class StandbyCommands {
                 pairing.behindMs() < 0 ? "making its first copy" : "%,d ms behind".formatted(pairing.behindMs());
         System.out.println(
                 switch (pairing.role()) {
-                    case ALONE, PRIMARY -> "Its standby at " + other + " is " + behind;
+                    case ALONE, PRIMARY -> "Its standby at " + other + " is " + (pairing.behindMs() < 0 ? "not known to have a copy" : behind);
                     case STARTING, STANDBY -> "It is a standby of " + other + ", and is " + behind;
                     case DETACHED -> "IT HAS BEEN DETACHED from " + other + ", and only serves what it had then";
                     case PROMOTED ->
@@ -45,7 +45,9 @@ final class StandbyCommands {
                         "ITS STANDBY AT " + other
                                 + " HAS BEEN PROMOTED, so it only serves what it had then. See `weft admin failback`";
                 });
-        if (!pairing.problem().isEmpty() && pairing.role() != Pairing.Role.PROMOTED) {
+        if (pairing.problem().equals(Pairing.BOTH_ORDER)) {
+            System.out.println("THE LOG HAS PARTED: " + Pairing.BOTH_ORDER);
+        } else if (!pairing.problem().isEmpty() && pairing.role() != Pairing.Role.PROMOTED) {
             System.out.println("THE STANDBY IS STUCK: " + Output.printable(pairing.problem()));
         }
     }
@@ -147,7 +149,7 @@ final class StandbyCommands {
                 weft.admin().standby().detach().join();
             }
             System.err.println("The standby has been detached. If it is down or cut off, it has not heard of that."
-                    + " Never promote it then: positions could be given twice.");
+                    + " Do not promote it then: it lacks all that follows.");
             return 0;
         }
     }

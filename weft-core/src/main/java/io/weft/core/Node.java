@@ -288,9 +288,9 @@ public final class Node {
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
         root.add(new VoterPlaces(archive, place, root::voters));
-        root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
+        Trims trims = root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
-        root.add(new Standby(host, root, catalog, log));
+        root.add(new Standby(host, root, catalog, log, trims));
         BackupSource.addTo(root, catalog, archive);
     }
 

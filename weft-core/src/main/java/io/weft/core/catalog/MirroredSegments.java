@@ -75,6 +75,11 @@ public final class MirroredSegments {
         return closed.ids();
     }
 
+    /** Of the closed segments and the others. */
+    public LongStream ids() {
+        return LongStream.concat(closedIds(), root.view().unclosedSegments().keySet().stream().mapToLong(id -> id));
+    }
+
     public boolean isClosed(long segment) {
         return closed.holders(segment) != null;
     }
@@ -262,6 +267,32 @@ public final class MirroredSegments {
     /** Whether every closed segment has a copy that a running broker has found since it started. */
     public boolean hasCopyOfEach() {
         return copies.hasOneOfEach();
+    }
+
+    public boolean hasCopyOfEachBut(long[] segments) {
+        LongSet ignored = new LongOpenHashSet(segments);
+        return hasCopyOfEach()
+                || closedIds()
+                        .allMatch(id -> ignored.contains(id)
+                                || !copies.counting(Objects.requireNonNull(closed.holders(id)))
+                                        .isEmpty());
+    }
+
+    /** Whether any closed segment {@link #isLost}. */
+    public boolean hasLost() {
+        return closed.orphans() > 0;
+    }
+
+    /** Whether a segment is closed, and no broker has a copy, not even one that is down. */
+    public boolean isLost(long segment) {
+        IntList holders = closed.holders(segment);
+        return holders != null && holders.isEmpty();
+    }
+
+    /** A closed segment, or an unclosed one as far as it reaches. */
+    public @Nullable Closed find(long segment) {
+        SegmentInfo info = root.view().unclosedSegments().get(segment);
+        return info != null ? unclosed.soFar(info) : isClosed(segment) ? closed.get(segment) : null;
     }
 
     /** Whether a closed segment of another cluster is the same here, for good. */

@@ -36,7 +36,7 @@ public final class ClusterSettings {
     public static final Setting<Long> FOLLOW_WINDOW = new Setting<>(
             "follow.window",
             String.valueOf(1L << 40),
-            "How many positions the primary may get ahead of this standby before it waits. A promotion skips as many",
+            "How many positions the primary may get ahead of this standby before it waits. The smallest in any file counts",
             text -> {
                 if (!text.matches("[1-9][0-9]{3,12}")) {
                     throw new IllegalArgumentException("expected a number of 4 to 13 digits");

@@ -84,18 +84,21 @@ public final class Repairer {
     }
 
     public void onOrder(StoreMessages.Repair order, Reply<Done> reply) {
-        begin(order, null, reply);
+        begin(order, true, fetcher, reply);
     }
 
-    /** For a standby: copies a segment that is not closed, as far as it reaches now. It fetches only what the old copy lacks. The catalog is not told. */
-    public void rebuild(Closed segment, Fetcher source, Reply<Done> reply) {
+    /**
+     * For a standby, which names the source. A segment that is not closed is copied as far as it reaches now, only what the old copy lacks
+     * is fetched, and the catalog is not told.
+     */
+    public void rebuild(Closed segment, boolean isClosed, Fetcher source, Reply<Done> reply) {
         begin(
                 new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark(), 0),
-                source,
+ isClosed, source,
                 reply);
     }
 
-    private void begin(StoreMessages.Repair order, @Nullable Fetcher source, Reply<Done> reply) {
+    private void begin(StoreMessages.Repair order, boolean isClosed, Fetcher source, Reply<Done> reply) {
         repairsOrdered += order.replaces() == 0 ? 1 : 0;
         RepairLoad load = order.replaces() == 0 ? repairs : moves;
         if (!load.hasRoomFor(order.length()) || !manager.claim(order.segment())) {
@@ -103,7 +106,7 @@ public final class Repairer {
             return;
         }
         load.add(order.length());
-        new Task(order, source, load, reply).start();
+        new Task(order, isClosed, source, load, reply).start();
     }
 
     /** One order. */
@@ -129,10 +132,10 @@ public final class Repairer {
         private boolean whole;
         private int reports;
 
-        Task(StoreMessages.Repair order, @Nullable Fetcher source, RepairLoad load, Reply<Done> reply) {
-            this.isClosed = source == null;
+        Task(StoreMessages.Repair order, boolean isClosed, Fetcher source, RepairLoad load, Reply<Done> reply) {
+            this.isClosed = isClosed;
             this.readsOldCopy = !isClosed;
-            this.source = source == null ? fetcher : source;
+            this.source = source;
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
             this.replaces = order.replaces();
             this.work = replaces == 0 ? Work.REPAIR : Work.REBALANCE;

@@ -1,5 +1,7 @@
 package io.weft.core.retention;
 
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.core.view.Partner;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -137,6 +139,10 @@ public final class Trims implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
+        if (!root.view().hasFormat(7) && Partner.in(root.view()).role() == Role.PROMOTED) {
+            // In format 6, which a pair keeps until both sides are upgraded, the promotion itself must not.
+            leadership.submit(new WithdrawTrim());
+        }
         trimmer = new Trimmer(leadership, this);
         trimmer.start();
         leadership.onEnd(() -> trimmer = null);
@@ -150,6 +156,16 @@ public final class Trims implements RootPart {
     @Override
     public void load(ByteBuf in) {
         forcedEnd = Wire.read(in, Saved.class).forcedEnd;
+    }
+
+    /** On a standby: how far the log could be trimmed at no cost to the topics that outlive it. */
+    public long harmlessEnd() {
+        return Math.min(root.end(), archive.trimLimit());
+    }
+
+    /** From a command: the batches below a position are gone already, so the trim can neither wait nor be withdrawn. */
+    public void onFreed(long position) {
+        force(new RequestForcedTrim(position));
     }
 
     long forcedEnd() {

@@ -89,6 +89,7 @@ final class Members implements RootPart {
     /** How long a drain waits for a broker's inventory, before it takes that broker for one that cannot store. */
     private static final long INVENTORY_NS = 3_000_000_000L;
 
+    final PairFormat pairFormat = new PairFormat();
     private final RootMachine machine;
     private final Map<Integer, Note> notes = new TreeMap<>();
     private String clusterId = "";

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.protocol.wire.Added;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -40,15 +41,17 @@ public final class Mirror {
     private final RootMachine machine;
     private final Shards shards;
     private final Histories histories;
+    private final PairFormat format;
 
     /** A part's {@link RootPart#save}. */
     public record SavedPart(String name, byte[] bytes) {}
 
-    /** The counters that must never go back, whichever cluster orders. */
+    /** The counters that must never go back, whichever cluster orders. Release 0.6 gives no format and no start. */
     @Sized
-    public record Counters(long end, long nextEpoch, long wallMs, long nextSegment, long lastGeneration) {}
+    public record Counters(long end, long nextEpoch, long wallMs, long nextSegment, long lastGeneration, @Added int format, @Added long start) {}
 
-    Mirror(RootMachine machine, Shards shards, Histories histories) {
+    Mirror(RootMachine machine, Shards shards, Histories histories, PairFormat format) {
+        this.format = format;
         this.machine = machine;
         this.shards = shards;
         this.histories = histories;
@@ -62,13 +65,18 @@ public final class Mirror {
         return OWN.contains(part.name()) || SERVING.contains(part.name());
     }
 
+    public PairFormat format() {
+        return format;
+    }
+
     public Counters counters() {
         return new Counters(
                 machine.end(),
                 machine.nextEpoch(),
                 machine.wallMs(),
                 machine.view().nextSegment(),
-                shards.lastGeneration());
+                shards.lastGeneration(),
+ machine.view().format(), machine.view().start());
     }
 
     /**
@@ -152,9 +160,9 @@ public final class Mirror {
         histories.rewindInto(primarys);
         Stream.concat(facts.stream(), Stream.of(NotedEpoch.class))
                 .forEach(type -> machine.change(new ViewChange.FactCleared(Wire.tag(type))));
-        load(new Counters(0, 0, 0, 0, 0), blank);
+        load(new Counters(0, 0, 0, 0, 0, 0, 0), blank);
         IntStream.rangeClosed(3, machine.view().format())
-                .forEach(format -> copied().forEach(part -> part.onFormatRaised(format)));
+                .forEach(step -> copied().forEach(part -> part.onFormatRaised(step)));
     }
 
     private Stream<RootPart> copied() {

@@ -129,7 +129,7 @@ public final class Root implements Requests, LocalRoot {
     }
 
     public Mirror mirror() {
-        return new Mirror(machine, shards, histories);
+        return new Mirror(machine, shards, histories, members.pairFormat);
     }
 
     /** From a command: begins a new history in which no position is given out again, and fences every shard. */
@@ -376,8 +376,9 @@ public final class Root implements Requests, LocalRoot {
             LOG.info(
                     "Raising the cluster's format from {} to {}", machine.view().format(), Upgrade.NEWEST_FORMAT);
         }
+        int format = histories.awaitsPrimary() ? PairFormat.FIRST : Upgrade.NEWEST_FORMAT;
         leading.submit(
-                new Members.RaiseUnserved(Upgrade.NEWEST_FORMAT), done -> beginWork(consensus, leading), failure -> {
+                new Members.RaiseUnserved(format), done -> beginWork(consensus, leading), failure -> {
                     if (leading.isActive()) {
                         loop.execute(() -> raiseFormat(consensus, leading));
                     }

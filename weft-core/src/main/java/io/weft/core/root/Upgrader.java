@@ -1,5 +1,7 @@
 package io.weft.core.root;
 
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.core.view.Partner;
 import io.weft.core.history.Origin;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
@@ -16,7 +18,7 @@ import java.util.TreeMap;
 
 /**
  * The leader's part in an {@link Upgrade}. It pings each member, since only
- * the process with that incarnation answers, and its connection tells its release. The format rises one step at a time.
+ * the process with that incarnation answers, and its connection tells its release. The format rises one step at a time, and in a pair as {@link PairFormat} says.
  */
 final class Upgrader {
     /** The others wait for their turn. */
@@ -35,6 +37,7 @@ final class Upgrader {
     }
 
     void start() {
+        members.pairFormat.begin(state.view().format(), this::advance);
         if (state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
             return;
         }
@@ -48,15 +51,22 @@ final class Upgrader {
     }
 
     private void advance() {
-        if (state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
-            return;
-        }
-        int next = state.view().format() + 1;
-        if (state.view().members().values().stream().allMatch(member -> knows(member, next))) {
+        int present = state.view().format();
+        int next = present + 1;
+        boolean isKnown = next <= Upgrade.NEWEST_FORMAT
+                && state.view().members().values().stream().allMatch(member -> knows(member, next));
+        members.pairFormat.setKnown(isKnown ? next : present);
+        if (isKnown && (!hasPartner() || members.pairFormat.allows(next))) {
             leadership.submit(new Members.RaiseFormat(next, members.incarnations()));
-        } else {
+        } else if (next <= Upgrade.NEWEST_FORMAT) {
             state.view().members().values().forEach(this::ask);
         }
+    }
+
+    /** A new standby has neither a role nor a member until it has reached its primary. */
+    private boolean hasPartner() {
+        Role role = Partner.in(state.view()).role();
+        return state.view().members().isEmpty() || (role != Role.ALONE && role != Role.PROMOTED);
     }
 
     private boolean knows(Member member, int format) {

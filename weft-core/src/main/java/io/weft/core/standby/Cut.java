@@ -47,6 +47,11 @@ record Cut(
     record Mark(long ticket, long leaderTerm, long version) {
         static final Mark NONE = new Mark(0, 0, 0);
 
+        /** For a question that is to be answered with a cut that lists everything. */
+        Mark withoutTicket() {
+            return new Mark(0, leaderTerm, version);
+        }
+
         /** Whether the cluster that gave the cut has been rolled back to before it. */
         boolean isForgottenBy(ClusterView view) {
             return leaderTerm > view.leaderTerm()

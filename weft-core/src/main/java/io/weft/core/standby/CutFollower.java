@@ -2,6 +2,10 @@ package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.protocol.wire.Request;
+import io.weft.core.standby.CutMessages.Standing;
+import io.weft.core.standby.CutMessages.AskStanding;
+import io.weft.core.root.PairFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.MirroredSegments.Row;
@@ -46,15 +50,24 @@ import org.slf4j.LoggerFactory;
 final class CutFollower {
     private static final Logger LOG = LoggerFactory.getLogger(CutFollower.class);
 
+    private static final String LACKS_COPIES = "some of the standby's segments have no copy on its running brokers."
+            + " It fetches them again, unless a broker that is down has them: start or remove that";
+
+    final PromotionProbe probe;
     private final Pair pair;
     private final Leadership leadership;
     private final Loop loop;
     private final List<String> configured;
-    private final long window;
+    private final Settings settings;
+    private final RoomMaker room;
     private final SegmentCopier copier;
     private final PartnerLink link;
     private @Nullable Failure handOverRefusal;
     private long reportedEnd;
+
+    /** Where a slice would end that the primary held back at the last cut. */
+    private long wantedEnd;
+
     private long handOverUntilNs;
     private long nextWarningNs;
     private boolean isClose;
@@ -65,9 +78,11 @@ final class CutFollower {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.configured = settings.get(ClusterSettings.FOLLOW);
-        this.window = settings.get(ClusterSettings.FOLLOW_WINDOW);
+        this.settings = settings;
+        this.room = new RoomMaker(pair, leadership);
         this.copier = new SegmentCopier(pair, leadership);
         this.link = new PartnerLink(pair, leadership, configured);
+        this.probe = new PromotionProbe(pair, leadership, link);
         this.handOverUntilNs = loop.nowNs();
         this.nextWarningNs = loop.nowNs();
     }
@@ -92,7 +107,13 @@ final class CutFollower {
     }
 
     Pairing describe() {
-        return pair.partner().describe(behindMs(), problem);
+        return pair.partner().describe(behindMs(), problem());
+    }
+
+    private String problem() {
+        return problem.isEmpty() && pair.partner().role() == Role.STANDBY && !pair.segments.hasCopyOfEach()
+                ? LACKS_COPIES
+                : problem;
     }
 
     long bytesLeft() {
@@ -135,9 +156,29 @@ final class CutFollower {
     }
 
     private CompletableFuture<Done> begin() {
-        return link.ask(new AskLineage())
+        return link.ask(new AskStanding())
+                .thenApply(Standing::format)
+                .exceptionallyCompose(thrown -> Steps.cause(thrown).equals(Request.TOO_NEW)
+                        ? completedFuture(PairFormat.FIRST)
+                        : CompletableFuture.failedFuture(thrown))
+                .thenAccept(pair.mirror.format()::allow)
+                .thenCompose(same -> link.ask(new AskLineage()))
                 .thenCompose(lineage -> leadership.commit(new BeginFollowing(
                         lineage, pair.mirror.era(), loop.random().nextLong(1, Long.MAX_VALUE), configured)));
+    }
+
+    /** It fails until this cluster has been raised to the primary's format, or the primary to this one's. */
+    private void requireFormat(int primarys) {
+        pair.mirror.format().allow(primarys);
+        int own = pair.root.view().format();
+        if (Math.max(primarys, PairFormat.FIRST) != own) {
+            throw unavailable(                    "the clusters have different formats, until every node of the " + (primarys > own ? "standby" : "primary")
+                            + " is up and runs the other's release");
+        }
+    }
+
+    private static Steps.Stopped unavailable(String why) {
+        return new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, why));
     }
 
     private CompletableFuture<Done> tellOfPromotion() {
@@ -149,24 +190,39 @@ final class CutFollower {
     private CompletableFuture<Done> follow() {
         Partner self = pair.self();
         long askedMs = loop.wallMs();
+        long window = Windows.in(pair.root.view(), settings);
+        Cut.Mark loaded = pair.loaded().mark();
         AskCut ask = new AskCut(
                 self,
                 pair.history(),
-                pair.loaded().mark(),
+                pair.segments.hasLost() ? loaded.withoutTicket() : loaded,
                 pair.root.nextEpoch(),
                 window,
                 behindMs(),
-                isClose && loop.nowNs() - handOverUntilNs < 0,
-                copier.takeRebuilt());
+                isClose && loop.nowNs() - handOverUntilNs < 0 && pair.segments.hasCopyOfEach(),
+                copier.takeRebuilt(),
+                pair.mirror.format().known(),
+                self.role() == Role.STANDBY ? Math.max(pair.root.end() + window, wantedEnd) : 0,
+                problem());
         return link.ask(ask)
                 .exceptionallyCompose(thrown -> onRefused(ask, thrown))
                 .thenCompose(this::readRest)
                 .thenCompose(cut -> {
                     reportedEnd = cut.counters().end();
-                    CompletableFuture<Void> copied = copier.copy(cut);
-                    fetchAhead(copied, loop.nowNs());
-                    return copied.thenCompose(done -> load(cut, askedMs));
+                    requireFormat(cut.counters().format());
+                    return room.dropStrays(goneIn(cut))
+                            .thenCompose(dropped -> copy(cut))
+                            .thenCompose(copied -> load(cut, window, askedMs));
                 });
+    }
+
+    private CompletableFuture<Void> copy(Cut cut) {
+        CompletableFuture<Void> copied = copier.copy(cut);
+        fetchAhead(copied, loop.nowNs());
+        return copied.exceptionallyCompose(thrown -> copier.wasFull()
+                ? room.free(goneIn(cut), cut.counters().start(), copier.bytesLeft())
+                        .thenCompose(freed -> CompletableFuture.failedFuture(thrown))
+                : CompletableFuture.failedFuture(thrown));
     }
 
     /** Keeps the link busy while a cut's last bytes spread in the standby, so that the next cut finds most of its own there. */
@@ -205,14 +261,22 @@ final class CutFollower {
                 .thenApply(done -> Wire.read(bytes, Cut.class));
     }
 
-    private CompletableFuture<Done> load(Cut cut, long askedMs) {
+    /** The segments that the primary no longer had at a cut. */
+    private long[] goneIn(Cut cut) {
         LongSet listed = LongOpenHashSet.toSet(
                 cut.rows().stream().mapToLong(row -> row.segment().id()));
-        long[] gone = LongStream.concat(
+        return LongStream.concat(
                         cut.base() == 0 ? pair.segments.closedIds() : Arrays.stream(cut.gone()),
                         pair.root.view().unclosedSegments().keySet().stream().mapToLong(id -> id))
                 .filter(id -> !listed.contains(id))
                 .toArray();
+    }
+
+    private CompletableFuture<Done> load(Cut cut, long window, long askedMs) {
+        long[] gone = goneIn(cut);
+        if (cut.isLast() && !pair.segments.hasCopyOfEachBut(gone)) {
+            throw unavailable(LACKS_COPIES);
+        }
         List<Row> differing = cut.rows().stream().filter(pair.segments::differs).toList();
         byte[] bytes = Wire.toBytes(
                 Cut.class, cut.toLoad(differing, gone, pair.segments.differing(cut.rows(), cut.tallies())));
@@ -224,6 +288,9 @@ final class CutFollower {
                             Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + CutSource.PAGE_BYTES));
                     return leadership.commit(new LoadCut(offset, bytes.length, piece, window, askedMs));
                 })
-                .thenApply(loaded -> new Done());
+                .thenApply(loaded -> {
+                    wantedEnd = cut.wantedEnd();
+                    return new Done();
+                });
     }
 }

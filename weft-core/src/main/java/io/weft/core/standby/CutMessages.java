@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.protocol.wire.Added;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.history.Lineage;
 import io.weft.core.view.Partner;
@@ -34,6 +35,9 @@ final class CutMessages {
      * @param standby its fact, with its own addresses
      * @param handOver whether the primary is to stop ordering first
      * @param toClose segments that the standby has to copy whole whenever they grow
+     * @param format the newest that all its members know
+     * @param limit how far its window lets the primary go, or 0 before its first cut
+     * @param problem why it does not get on
      */
     @Tag(0x57DB0021)
     record AskCut(
@@ -44,8 +48,21 @@ final class CutMessages {
             long window,
             long behindMs,
             boolean handOver,
-            long[] toClose)
+            long[] toClose, @Added int format, @Added long limit, @Added String problem)
             implements OfPartner<CutPage> {}
+
+    /** Asks how the other cluster stands. It is answered from format 7 on, unless that could not be followed. */
+    @Tag(0x57DB0027)
+    record AskStanding() implements OfPartner<Standing> {
+        @Override
+        public int release() {
+            return 7;
+        }
+    }
+
+    /** {@code promotedFrom} is the pair that its latest promotion ended, or 0. */
+    @Sized
+    record Standing(int format, History history, Partner partner, long promotedFrom) {}
 
     /** Asks for more of the latest cut. */
     @Tag(0x57DB0022)
@@ -63,7 +80,7 @@ final class CutMessages {
 
     /** An old primary's first question when it is to fail back. It is refused unless its standby has been promoted. */
     @Tag(0x57DB0025)
-    record AskParting(long pair) implements OfPartner<Successor> {}
+    record AskParting(long pair, @Added int format) implements OfPartner<Successor> {}
 
     /** {@code obstacle} says why the promoted cluster cannot be followed, or is empty. */
     @Sized

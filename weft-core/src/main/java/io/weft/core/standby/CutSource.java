@@ -1,5 +1,9 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.CutMessages.Standing;
+import io.weft.core.standby.CutMessages.AskStanding;
+import io.weft.core.root.PairFormat;
+import java.util.OptionalLong;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.history.Lineage;
@@ -60,6 +64,8 @@ final class CutSource {
     /** Beyond so many changed segments it forgets a cut, and the next one lists everything. */
     private static final int MOST_CHANGES = 1 << 16;
 
+    private static final int LONGEST_PROBLEM = 500;
+
     private final Host host;
     private final Pair pair;
     private final RootState root;
@@ -69,8 +75,8 @@ final class CutSource {
     private long latestTicket;
     private byte[] latest = {};
 
-    /** When the state was current that the standby last said it has, or when this node took the lead. */
-    private long confirmedNs;
+    /** When the state was current that the standby last said it has, if that is known. */
+    private OptionalLong confirmedNs = OptionalLong.empty();
 
     /** Of a view that shows the hand-over, if there has been one. */
     private long handedOverVersion;
@@ -78,7 +84,7 @@ final class CutSource {
     private long wantedEnd;
     private long heardNs;
     private String problem = "";
-    private boolean hasLoaded = true;
+    private boolean isOnFirstCopy;
 
     /** The parts as they were in a cut, and the closed segments that have changed since. */
     private record Taken(Map<String, byte[]> parts, LongSet changed) {}
@@ -92,13 +98,22 @@ final class CutSource {
     }
 
     void onLeading() {
-        confirmedNs = loop.nowNs();
-        heardNs = confirmedNs;
+        confirmedNs = pair.standbyHadMs() == 0 ? OptionalLong.empty() : agoNs(wallMs() - pair.standbyHadMs());
+        heardNs = confirmedNs.orElse(loop.nowNs());
+        isOnFirstCopy = false;
         handedOverVersion = root.view().version();
         problem = "";
     }
 
-    /** A snapshot has replaced the state. */
+    private OptionalLong agoNs(long ageMs) {
+        return OptionalLong.of(loop.nowNs() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMs)));
+    }
+
+    private long wallMs() {
+        return Math.max(loop.wallMs(), root.wallMs());
+    }
+
+    /** A snapshot or a new format has replaced the state. */
     void forget() {
         taken.clear();
         savedParts.clear();
@@ -118,10 +133,10 @@ final class CutSource {
     }
 
     Pairing describe() {
-        boolean isSilent = loop.nowNs() - heardNs > Times.REQUEST_NS && hasLoaded;
+        boolean isSilent = loop.nowNs() - heardNs > Times.REQUEST_NS && !isOnFirstCopy;
         return pair.partner()
                 .describe(
-                        hasLoaded ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - confirmedNs) : -1,
+                        confirmedNs.isPresent() ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - confirmedNs.getAsLong()) : -1,
                         isSilent ? "the standby does not ask for cuts" : problem);
     }
 
@@ -153,9 +168,13 @@ final class CutSource {
             if (ask.toClose().length > 0 && pair.serves(ask.standby())) {
                 leadership.submit(new RetireSegments(ask.toClose()));
             }
-            if (changesPair(ask)) {
+            if (pair.partner().role() == Role.PRIMARY && pair.serves(ask.standby()) && !ask.handOver()) {
+                pair.mirror.format().allow(ask.format());
+            }
+            Confirm confirm = confirmationOf(ask);
+            if (changesPair(confirm)) {
                 leadership.submit(
-                        new Confirm(ask.standby(), ask.window(), ask.handOver()),
+                        confirm,
                         done -> {
                             handedOverVersion = root.view().version();
                             answer.run();
@@ -202,6 +221,8 @@ final class CutSource {
             obstacle = "the promoted cluster only serves readers now: switch back to it, and detach its standby";
         } else if (role == Role.PRIMARY) {
             obstacle = "the new primary has another standby: run `weft admin detach` on the new primary";
+        } else if (isTooOld(ask.format())) {
+            obstacle = "the new primary has a later format: start every node of this cluster on its release first";
         } else if (!pair.segments.hasCopyOfEach()) {
             obstacle =
                     "the new primary has no copy of some segments on its running brokers, and this cluster's may be the last:"
@@ -209,6 +230,12 @@ final class CutSource {
         }
         Lineage lineage = Objects.requireNonNull(root.view().fact(Lineage.class));
         return new Successor(parting, lineage, pair.self().addresses(), obstacle);
+    }
+
+    Standing onAskStanding(AskStanding ask) {
+        requireCopyable();
+        Parting parting = root.view().fact(Parting.class);
+        return new Standing(root.view().format(), pair.history(), pair.self(), parting == null ? 0 : parting.pair());
     }
 
     Rows onAskRows(AskRows ask) {
@@ -249,7 +276,18 @@ final class CutSource {
         }
     }
 
-    private boolean changesPair(AskCut ask) {
+    private Confirm confirmationOf(AskCut ask) {
+        boolean isNoted = root.view().hasFormat(7) && ask.behindMs() >= 0;
+        return new Confirm(
+                ask.standby(),
+                ask.window(),
+                ask.handOver(),
+                isNoted ? ask.limit() : 0,
+                isNoted ? wallMs() - ask.behindMs() : 0);
+    }
+
+    /** The ceiling rises in steps, and the standby's progress is noted every few seconds, so that few questions cost an entry. */
+    private boolean changesPair(Confirm ask) {
         Partner own = pair.partner();
         Partner standby = ask.standby();
         if (own.role() != Role.PRIMARY || !pair.serves(standby)) {
@@ -260,8 +298,12 @@ final class CutSource {
         } else if (ask.handOver() && Shortage.isIn(root.view())) {
             throw invalid("the primary's disks are full: trim its log before a switch");
         }
+        long rise = pair.ceilingAfter(standby, ask.limit()) - own.ceiling();
         return ask.handOver()
-                || standby.ceiling() > own.ceiling()
+                || rise < 0
+                || rise > (isAtCeiling() ? 0 : ask.window() / Pair.WINDOW_STEPS)
+                || (ask.hadMs() != 0
+                        && TimeUnit.MILLISECONDS.toNanos(Math.abs(ask.hadMs() - pair.standbyHadMs())) > Times.IDLE_NS)
                 || !standby.addresses().equals(own.addresses());
     }
 
@@ -276,12 +318,19 @@ final class CutSource {
             throw invalid("the standby's window or its id is out of range");
         } else if (!Pair.areAddresses(ask.standby().addresses())) {
             throw invalid("the standby names too many addresses, or too long ones");
+        } else if (isTooOld(ask.format())) {
+            throw invalid("the primary has format " + root.view().format()
+                    + ", which the standby cannot load until all its nodes are up and run the primary's release");
         } else if (!ask.history().equals(pair.history())) {
             throw invalid("the primary has begun the history " + pair.history() + remedy);
         } else if (pair.serves(ask.standby())
                 && (ask.nextEpoch() > root.nextEpoch() || ask.loaded().isForgottenBy(root.view()))) {
             throw invalid("the primary has been rolled back" + remedy);
         }
+    }
+
+    private boolean isTooOld(int format) {
+        return Math.max(format, PairFormat.FIRST) < root.view().format();
     }
 
     private void requireCopyable() {
@@ -310,9 +359,9 @@ final class CutSource {
 
     private CutPage take(AskCut ask) {
         heardNs = loop.nowNs();
-        hasLoaded = ask.behindMs() >= 0;
-        confirmedNs = heardNs - TimeUnit.MILLISECONDS.toNanos(ask.behindMs());
-        problem = "";
+        isOnFirstCopy = ask.behindMs() < 0;
+        confirmedNs = isOnFirstCopy ? OptionalLong.empty() : agoNs(ask.behindMs());
+        problem = ask.problem().substring(0, Math.min(ask.problem().length(), LONGEST_PROBLEM));
         ClusterView view = root.view();
         Taken base = taken.get(ask.loaded().ticket());
         List<Mirror.SavedPart> parts = pair.mirror.saveParts(savedParts);

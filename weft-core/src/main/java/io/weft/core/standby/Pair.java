@@ -1,5 +1,8 @@
 package io.weft.core.standby;
 
+import io.weft.core.standby.PairCommands.FreeSegments;
+import io.weft.protocol.wire.Added;
+import io.weft.core.retention.Trims;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -82,12 +85,14 @@ final class Pair {
     private static final int LONGEST_ADDRESS = 300;
 
     /** The ceiling rises in steps of this fraction of the window, so that few cuts change the view. */
-    private static final int WINDOW_STEPS = 16;
+    static final int WINDOW_STEPS = 16;
 
     final RootState root;
     final Mirror mirror;
     final MirroredSegments segments;
     final EpochLog epochs;
+    final Trims trims;
+    final Takeover takeover = new Takeover(this);
 
     /** For the simulator: hears the ticket of each cut in the moment in which it is taken or has been loaded. */
     LongConsumer onCut = ticket -> {};
@@ -100,17 +105,27 @@ final class Pair {
 
     private ByteBuf pieces = Unpooled.buffer();
     private Loaded loaded = Loaded.NOTHING;
+    private long standbyHadMs;
+    private long freedEnd;
 
-    /** The last cut, when the standby's leader asked for it, the time of the primary's last entry in it, and what the primary keeps. */
+    /**
+     * The last cut.
+     *
+     * @param askedMs when the standby's leader asked for it
+     * @param primaryMs the time of the primary's last entry in it
+     * @param keeping what the primary keeps
+     * @param nextSegment it refers to no segment from this one on. It is 0 before format 7
+     */
     @Sized
-    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping) {
-        static final Loaded NOTHING = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING);
+    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping, @Added long nextSegment) {
+        static final Loaded NOTHING = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING, 0);
     }
 
     @Sized
-    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces) {}
+    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces, @Added long standbyHadMs, @Added long freedEnd) {}
 
-    Pair(RootState root, Mirror mirror, MirroredSegments segments, EpochLog epochs) {
+    Pair(RootState root, Mirror mirror, MirroredSegments segments, EpochLog epochs, Trims trims) {
+        this.trims = trims;
         this.root = root;
         this.mirror = mirror;
         this.segments = segments;
@@ -129,6 +144,8 @@ final class Pair {
             return new Done();
         });
         requests.command(LoadCut.class, this::addPiece);
+        requests.command(FreeSegments.class, this::free);
+        requests.command(Windows.Stated.class, command -> Windows.note(root, command));
         requests.command(EndPair.class, this::end);
         requests.command(Promote.class, this::promote);
         requests.command(NoteShared.class, this::noteShared);
@@ -181,57 +198,24 @@ final class Pair {
                 && standby.id() != partner().id();
     }
 
-    /** It refuses unless this is a standby that can be promoted. */
-    PromotionPlan plan(long reportedEnd, Pairing pairing) {
-        requireStandby();
-        return new PromotionPlan(
-                root.end(),
-                loaded.primaryMs,
-                Math.max(root.end(), reportedEnd),
-                partner().ceiling(),
-                pairing,
-                keeping().weakerThan(loaded.keeping));
-    }
-
     Keeping keeping() {
         return Keeping.of(root, segments);
     }
 
-    /** Says how a standby would delete or forget what its primary keeps, once it had taken over, or is empty. */
-    String retentionLoss() {
-        List<String> keys = partner().role() == Role.STANDBY ? keeping().lessThan(loaded.keeping) : List.of();
-        return keys.isEmpty()
-                ? ""
-                : "the standby's " + String.join(" and its ", keys)
-                        + " keeps less than the primary's, so it could delete, forget or refuse more once it had taken over."
-                        + " It refuses to until you raise that, with `weft admin settings` on the standby";
+    /** On a primary: the time of day at which it had no more than its standby is known to have, or 0. */
+    long standbyHadMs() {
+        return standbyHadMs;
     }
 
-    /** It refuses unless this is a standby that may take over. */
-    void requireStandby() {
-        String why = switch (partner().role()) {
-            case STANDBY -> retentionLoss();
-            case STARTING -> "the standby has not finished its first copy: see `weft status`";
-            case DETACHED ->
-                "this standby has been detached, so its primary may have given out any position."
-                        + " Empty its folders, and start it again with follow";
-            case SUPERSEDED -> "this cluster's standby has been promoted: run `weft admin failback` here first";
-            case ALONE, PRIMARY, PROMOTED -> "this cluster is no standby: give --server the standby's address";
-        };
-        if (!why.isEmpty()) {
-            throw new Refusal(Failure.Code.INVALID, why);
-        }
+    /** On a standby: whether a segment can only have come for a cut that has not loaded, so that nothing here refers to it. */
+    boolean isStray(long segment) {
+        return root.view().hasFormat(7)
+                && (partner().role() == Role.STARTING || (loaded.nextSegment > 0 && segment >= loaded.nextSegment));
     }
 
-    /** A promotion is not held to the primary's racks, since the only choice then is to have no log. */
-    void requireSwitchable() {
-        requireStandby();
-        if (loaded.keeping.insistsOnRacks() && !keeping().insistsOnRacks()) {
-            throw new Refusal(
-                    Failure.Code.INVALID,
-                    "the primary acknowledges nothing that a rack's loss would lose, and the standby would:"
-                            + " give the standby two racks and racks.min=2, or lower that setting on the primary");
-        }
+    /** On a standby: it has dropped batches below this position, which its log has yet to be trimmed to. */
+    long freedEnd() {
+        return freedEnd > root.view().start() ? freedEnd : 0;
     }
 
     /** A restored cluster has other positions than its original's standby. */
@@ -242,12 +226,14 @@ final class Pair {
     }
 
     void save(ByteBuf out) {
-        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces)));
+        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces), standbyHadMs, freedEnd));
     }
 
     void load(ByteBuf in) {
         SavedPair saved = Wire.read(in, SavedPair.class);
         loaded = saved.loaded;
+        standbyHadMs = saved.standbyHadMs;
+        freedEnd = saved.freedEnd;
         ahead.clear();
         ahead.addAll(LongArrayList.wrap(saved.ahead));
         pieces = Unpooled.buffer().writeBytes(saved.pieces);
@@ -258,16 +244,32 @@ final class Pair {
         Partner own = partner();
         if (takes(standby)) {
             set(new Partner(Role.PRIMARY, standby.id(), 0, standby.addresses(), root.end() + command.window()));
+            standbyHadMs = 0;
         } else if (own.role() == Role.PRIMARY && serves(standby)) {
-            long ceiling = Math.max(own.ceiling(), standby.ceiling());
+            long ceiling = ceilingAfter(standby, command.limit());
+            standbyHadMs = command.hadMs() == 0 ? standbyHadMs : command.hadMs();
             set(new Partner(Role.PRIMARY, own.id(), own.switches(), standby.addresses(), ceiling));
             if (command.handOver()) {
                 stopOrdering();
-                set(new Partner(Role.STANDBY, own.id(), own.switches() + 1, standby.addresses(), ceiling));
-                loaded = new Loaded(Cut.Mark.NONE, root.wallMs(), root.wallMs(), keeping());
+                // The other cluster takes this ceiling with the last cut.
+                long next = root.view().hasFormat(7) ? root.end() + Windows.in(root.view()) : ceiling;
+                set(new Partner(Role.STANDBY, own.id(), own.switches() + 1, standby.addresses(), next));
+                setLoaded(Cut.Mark.NONE, root.wallMs(), mirror.counters(), keeping());
             }
         }
         return new Done();
+    }
+
+    /** On a primary. Any ceiling up to the highest that the standby has stored is safe, and the limit bounds the loss. */
+    long ceilingAfter(Partner standby, long limit) {
+        long safe = Math.max(partner().ceiling(), standby.ceiling());
+        return limit == 0 ? safe : Math.min(safe, Math.max(limit, root.end()));
+    }
+
+    private void setLoaded(Cut.Mark mark, long askedMs, Mirror.Counters counters, Keeping keeping) {
+        long nextSegment = root.view().hasFormat(7) ? counters.nextSegment() : 0;
+        loaded = new Loaded(mark, askedMs, counters.wallMs(), keeping, nextSegment);
+        freedEnd = 0;
     }
 
     private void stopOrdering() {
@@ -324,6 +326,13 @@ final class Pair {
         return new Done();
     }
 
+    private Done free(FreeSegments command) {
+        requireFollowing();
+        segments.drop(command.segments());
+        freedEnd = Math.max(freedEnd, command.end());
+        return new Done();
+    }
+
     private Done addPiece(LoadCut piece) {
         requireFollowing();
         if (piece.offset() != 0 && piece.offset() != pieces.writerIndex()) {
@@ -350,11 +359,12 @@ final class Pair {
         mirror.load(cut.counters(), cut.parts());
         epochs.loadCut(cut.epochs());
         ahead.clear();
-        loaded = new Loaded(cut.mark(), askedMs, cut.counters().wallMs(), cut.keeping());
+        setLoaded(cut.mark(), askedMs, cut.counters(), cut.keeping());
         onCut.accept(cut.mark().ticket());
         Partner primary = cut.primary();
         if (cut.isLast()) {
             set(primary.as(Role.PRIMARY));
+            standbyHadMs = root.view().hasFormat(7) ? askedMs : 0;
             mirror.changeSite();
         } else {
             long ceiling = Math.max(partner().ceiling(), primary.ceiling());
@@ -373,8 +383,9 @@ final class Pair {
     }
 
     private Done promote(Promote command) {
-        requireStandby();
+        takeover.requireStandby();
         segments.drop(ahead.toLongArray());
+        segments.drop(segments.ids().filter(this::isStray).toArray());
         ahead.clear();
         pieces = Unpooled.buffer();
         segments.closeAll();
@@ -382,7 +393,11 @@ final class Pair {
         mirror.changeSite();
         History left = history();
         long sharedEnd = root.end();
-        mirror.branchAt(partner().ceiling(), command.random() & Long.MAX_VALUE);
+        mirror.branchAt(takeover.holeEnd(), command.random() & Long.MAX_VALUE);
+        if (freedEnd() > 0) {
+            trims.onFreed(freedEnd);
+            freedEnd = 0;
+        }
         root.change(ViewChange.FactSet.of(new Parting(
                 partner().id(),
                 left,

@@ -1,5 +1,7 @@
 package io.weft.core.standby;
 
+import io.weft.protocol.wire.Since;
+import io.weft.protocol.wire.Added;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.MirroredSegments.Arrival;
 import io.weft.core.history.Lineage;
@@ -15,9 +17,14 @@ import java.util.List;
 final class PairCommands {
     private PairCommands() {}
 
-    /** On a primary: takes a standby, raises the ceiling to the one that it has stored, or hands over to it. */
+    /**
+     * On a primary: takes a standby, moves the ceiling to the one that it has stored, or hands over to it.
+     *
+     * @param limit unless it is 0, the ceiling goes no higher, and may fall
+     * @param hadMs unless it is 0, the standby has all that this cluster had at this time of day
+     */
     @Tag(0x57DB0030)
-    record Confirm(Partner standby, long window, boolean handOver) implements Request<Done>, Upgrade.Format6 {}
+    record Confirm(Partner standby, long window, boolean handOver, @Added @Since(7) long limit, @Added @Since(7) long hadMs) implements Request<Done>, Upgrade.Format6 {}
 
     /** The first command of a standby's history. {@code random} names the pair, and the standby's folders. */
     @Tag(0x57DB0031)
@@ -34,6 +41,10 @@ final class PairCommands {
     @Tag(0x57DB0034)
     record LoadCut(int offset, int totalBytes, byte[] bytes, long window, long askedMs)
             implements Request<Done>, Upgrade.Format6 {}
+
+    /** On a standby: drops segments that its primary has dropped, ahead of the cut that would. They have no position from {@code end} on. */
+    @Tag(0x57DB0038)
+    record FreeSegments(long[] segments, long end) implements Request<Done>, Upgrade.Format7 {}
 
     /** On an old primary: the promoted cluster has these segments too. */
     @Tag(0x57DB0036)

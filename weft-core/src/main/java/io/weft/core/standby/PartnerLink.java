@@ -1,5 +1,7 @@
 package io.weft.core.standby;
 
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.OneCall;
 import io.weft.client.context.Binding;
 import io.weft.client.context.ClientContext;
 import io.weft.core.host.Steps;
@@ -34,9 +36,7 @@ final class PartnerLink {
     /** After a failure the next question goes to any address, since one of them may now be another cluster's. */
     <R> CompletableFuture<R> ask(Request<R> request) {
         if (partner == null) {
-            List<String> seeds = new ArrayList<>(Stream.concat(pair.partner().addresses().stream(), configured.stream())
-                    .distinct()
-                    .toList());
+            List<String> seeds = new ArrayList<>(addresses());
             Collections.rotate(seeds, loop.random().nextInt(seeds.size()));
             partner = new ClientContext(new PartnerLoop(loop), seeds, new Binding(History.NONE));
         }
@@ -46,6 +46,25 @@ final class PartnerLink {
             Steps.failing(reply).accept(failure);
         });
         return reply;
+    }
+
+    /** Asks at every address at once, and gives the answers that come within a moment. */
+    <R> CompletableFuture<List<R>> askEach(Request<R> request) {
+        CompletableFuture<List<R>> answers = new CompletableFuture<>();
+        OneCall.sendToAll(
+                new PartnerLoop(loop),
+                addresses(),
+                Service.FRONT,
+                request,
+                Times.RELAYED_CALL_NS,
+                answered -> answers.complete(List.copyOf(answered.values())));
+        return answers;
+    }
+
+    private List<String> addresses() {
+        return Stream.concat(pair.partner().addresses().stream(), configured.stream())
+                .distinct()
+                .toList();
     }
 
     void disconnect() {

@@ -69,6 +69,9 @@ final class SegmentCopier {
     /** An order gets the time that its bytes take at this rate. A broker that has stopped is noticed sooner. */
     private static final long SLOWEST_BYTES_PER_S = 64 << 10;
 
+    private static final Failure TOO_FEW =
+            new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are ready and have room");
+
     private final MirroredSegments segments;
     private final RootState root;
     private final Leadership leadership;
@@ -85,6 +88,7 @@ final class SegmentCopier {
     private final Map<Member, CompletableFuture<Done>> rebuilds = new HashMap<>();
 
     private long bytesLeft;
+    private boolean wasFull;
 
     SegmentCopier(Pair pair, Leadership leadership) {
         this.segments = pair.segments;
@@ -110,7 +114,35 @@ final class SegmentCopier {
     /** It ends when f+1 brokers have synced all that the cut refers to. */
     CompletableFuture<Void> copy(Cut cut) {
         Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
-        return copy(cut.rows(), sourcesAt(site, cut.brokers()));
+        Function<Row, Source> sources = sourcesAt(site, cut.brokers());
+        wasFull = false;
+        return copy(cut.rows(), sources).thenCompose(copied -> replaceLost(cut.rows(), sources));
+    }
+
+    /** Whether a broker has refused a copy of the last cut for lack of room. */
+    boolean wasFull() {
+        return wasFull;
+    }
+
+    /** Has one broker fetch each closed segment of which the standby has lost every copy. Its own repair then spreads that. */
+    private CompletableFuture<Void> replaceLost(List<Row> rows, Function<Row, Source> sources) {
+        Queue<Row> left = rows.stream()
+                .filter(row -> segments.isLost(row.segment().id()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
+        return Steps.repeat(loop, () -> {
+            rebuilds.clear();
+            return Steps.all(place(nextWave(left)).entrySet().stream()
+                            .map(placed -> replace(placed.getKey(), placed.getValue(), sources))
+                            .toList())
+                    .thenApply(all -> !left.isEmpty());
+        });
+    }
+
+    private CompletableFuture<Done> replace(Row row, List<Member> brokers, Function<Row, Source> sources) {
+        return brokers.isEmpty() || !leadership.isActive()
+                ? failedFuture(new Steps.Stopped(TOO_FEW))
+                : rebuild(brokers.get(0), receive(brokers.get(0), row, sources.apply(row)), true);
     }
 
     /** Repairs unclosed segments from the standby's own copies, which a cut would do otherwise. */
@@ -242,8 +274,7 @@ final class SegmentCopier {
 
     private CompletableFuture<Arrival> copy(Row row, List<Member> replicas, Source primary, boolean mayRebuild) {
         if (replicas.isEmpty() || !leadership.isActive()) {
-            return failedFuture(new Steps.Stopped(
-                    new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are ready and have room")));
+            return failedFuture(new Steps.Stopped(TOO_FEW));
         }
         Source first = new Source(Source.Site.OWN, List.of(replicas.get(0).address()));
         return order(replicas.get(0), row, primary, mayRebuild)
@@ -265,20 +296,28 @@ final class SegmentCopier {
         int lane = segment.kind() == Kind.BATCHES
                 ? Math.floorMod(segment.id() >> Records.LANE_BITS, LANES)
                 : StoreMessages.SYSTEM_LANE;
-        SegmentReceiver.Receive receive = new SegmentReceiver.Receive(
-                segment, source, broker.incarnation(), root.view().version());
+        SegmentReceiver.Receive receive = receive(broker, row, source);
         return call(broker, lane, receive, segment).exceptionallyCompose(thrown -> {
             if (!mayRebuild || Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
                 return failedFuture(thrown);
             } else if (!row.isClosed()) {
                 rebuilt.add(segment.id());
             }
-            CompletableFuture<Done> turn = rebuilds.getOrDefault(broker, completedFuture(new Done()));
-            CompletableFuture<Done> made = turn.thenCompose(
-                    done -> call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(receive), segment));
-            rebuilds.put(broker, made);
-            return made;
+            return rebuild(broker, receive, false);
         });
+    }
+
+    private SegmentReceiver.Receive receive(Member broker, Row row, Source source) {
+        return new SegmentReceiver.Receive(
+                row.segment(), source, broker.incarnation(), root.view().version());
+    }
+
+    private CompletableFuture<Done> rebuild(Member broker, SegmentReceiver.Receive order, boolean isClosed) {
+        CompletableFuture<Done> turn = rebuilds.getOrDefault(broker, completedFuture(new Done()));
+        CompletableFuture<Done> made = turn.thenCompose(done ->
+                call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(order, isClosed), order.segment()));
+        rebuilds.put(broker, made);
+        return made;
     }
 
     private CompletableFuture<Done> call(Member broker, int lane, Request<Done> order, Closed segment) {
@@ -287,6 +326,7 @@ final class SegmentCopier {
         asked.put(session, broker);
         long timeoutNs = Times.RECOVERY_NS + TimeUnit.SECONDS.toNanos(segment.length() / SLOWEST_BYTES_PER_S);
         session.call(order, timeoutNs, done::complete, failure -> {
+            wasFull |= failure.code() == Failure.Code.FULL;
             if (BrokerRoom.isFullOrFailed(failure) && resting.add(broker)) {
                 loop.schedule(Times.IDLE_NS, () -> resting.remove(broker));
             } else if (failure.code() == Failure.Code.UNREACHABLE) {

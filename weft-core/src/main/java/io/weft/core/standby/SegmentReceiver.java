@@ -1,5 +1,6 @@
 package io.weft.core.standby;
 
+import io.weft.protocol.wire.Added;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.context.Cluster;
@@ -61,9 +62,9 @@ public final class SegmentReceiver {
     @Tag(0x57DB0040)
     record Receive(Closed segment, Source source, long incarnation, long viewVersion) implements Request<Done> {}
 
-    /** The same for such a copy, on the system's lane. */
+    /** The same for such a copy, on the system's lane. If the segment is closed on the standby, the catalog is told of the copy. */
     @Tag(0x57DB0041)
-    record Rebuild(Receive order) implements Request<Done> {}
+    record Rebuild(Receive order, @Added boolean isClosed) implements Request<Done> {}
 
     private record Fetching(Fetcher fetcher, Map<Long, List<String>> places) {}
 
@@ -86,7 +87,7 @@ public final class SegmentReceiver {
                 ? routes
                 : routes.onRequest(Rebuild.class, (Rebuild rebuild, Reply<Done> reply) -> {
                     if (receiver.isCurrent(rebuild.order, reply)) {
-                        repairer.rebuild(rebuild.order.segment, receiver.fetcherFor(rebuild.order), reply);
+                        repairer.rebuild(rebuild.order.segment, rebuild.isClosed, receiver.fetcherFor(rebuild.order), reply);
                     }
                 });
     }

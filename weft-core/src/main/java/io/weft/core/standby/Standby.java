@@ -1,5 +1,12 @@
 package io.weft.core.standby;
 
+import io.weft.core.host.Steps;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Done;
+import io.weft.core.api.PendingChange;
+import io.weft.core.standby.CutMessages.AskStanding;
+import io.weft.core.retention.Trims;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -50,6 +57,9 @@ public final class Standby implements RootPart {
     private static final String AT_CEILING = "its standby, which is as far behind as follow.window allows."
             + " Bring it back, or run `weft admin detach`";
 
+    private static final String AWAITS_UPGRADE =
+            "the upgrade ends once every node of the other cluster of the pair is up and runs this release too";
+
     private final Host host;
     private final Root root;
     final Pair pair;
@@ -58,15 +68,16 @@ public final class Standby implements RootPart {
     private @Nullable CutFollower follower;
     private @Nullable Failback failback;
 
-    public Standby(Host host, Root root, Catalog catalog, EpochLog epochs) {
+    public Standby(Host host, Root root, Catalog catalog, EpochLog epochs, Trims trims) {
         this.host = host;
         this.root = root;
-        this.pair = new Pair(root.state(), root.mirror(), catalog.mirrored(), epochs);
+        this.pair = new Pair(root.state(), root.mirror(), catalog.mirrored(), epochs, trims);
         this.source = new CutSource(host, pair, root.loop());
     }
 
     public static void addFrontRoutes(FrontRoutes front) {
         forPartner(front, AskLineage.class);
+        forPartner(front, AskStanding.class);
         forPartner(front, AskCut.class);
         forPartner(front, ReadCut.class);
         forPartner(front, AskGrowth.class);
@@ -86,8 +97,9 @@ public final class Standby implements RootPart {
         front.forwardAdmin(Detach.class, request -> request);
     }
 
-    /** Stops a node that is set to follow, in a cluster that did not begin so. It would otherwise take publishes. */
+    /** Reports a node's window. Stops one that is set to follow in a cluster that did not begin so, since it would take publishes. */
     public static void checkSettings(Host host, Agent agent, Loop loop) {
+        agent.onJoined(loop, cluster -> Windows.report(cluster, host.settings()));
         if (!host.settings().get(ClusterSettings.FOLLOW).isEmpty()) {
             agent.onJoined(loop, cluster -> {
                 if (Partner.in(cluster.view()).id() == 0) {
@@ -121,13 +133,14 @@ public final class Standby implements RootPart {
     public void register(Requests requests) {
         pair.register(requests);
         requests.query(AskLineage.class, source::onAskLineage);
+        requests.query(AskStanding.class, source::onAskStanding);
         requests.query(AskGrowth.class, source::onAskGrowth);
         requests.query(AskParting.class, source::onAskParting);
         requests.query(AskRows.class, source::onAskRows);
         requests.query(FailBack.class, ask -> Objects.requireNonNull(failback).onAsk(ask));
         requests.query(ReadCut.class, source::onRead);
         requests.query(
-                PlanPromotion.class, query -> pair.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
+                PlanPromotion.class, query -> pair.takeover.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
         requests.query(SwitchRoles.class, this::onSwitch);
         requests.routes().onRequest(AskCut.class, (AskCut ask, Reply<CutPage> reply) -> {
             if (leadership == null) {
@@ -138,9 +151,31 @@ public final class Standby implements RootPart {
         });
     }
 
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        Partner own = pair.partner();
+        if (command instanceof Promote
+                && follower != null
+                && own.role() == Role.STANDBY
+                && pair.root.view().hasFormat(7)) {
+            return follower.probe.objection();
+        }
+        // A cluster that orders outside the pair would not stop, so the promoted one must not think that it has.
+        return command instanceof Supersede told
+                        && own.id() == told.pair()
+                        && (own.role() == Role.ALONE || own.role() == Role.PROMOTED)
+                ? new Failure(Failure.Code.INVALID, Pairing.BOTH_ORDER)
+                : null;
+    }
+
+    @Override
+    public void onFormatRaised(int format) {
+        source.forget();
+    }
+
     private Pairing onSwitch(SwitchRoles request) {
         if (pair.partner().switches() == request.switches()) {
-            pair.requireSwitchable();
+            pair.takeover.requireSwitchable();
             Optional.ofNullable(follower).ifPresent(CutFollower::wantSwitch);
         }
         return describe();
@@ -155,10 +190,15 @@ public final class Standby implements RootPart {
 
     @Override
     public List<Status.Warning> warnings(long wallMs) {
-        String loss = pair.retentionLoss();
-        return loss.isEmpty()
-                ? List.of()
-                : List.of(new Status.Warning(pair.root.view().leader(), "retention", loss));
+        int leader = pair.root.view().leader();
+        Role role = pair.partner().role();
+        boolean awaitsPartner = (role == Role.PRIMARY || role.follows())
+                && pair.mirror.format().known() > pair.root.view().format();
+        return Stream.of(
+                        new Status.Warning(leader, "retention", pair.takeover.retentionLoss()),
+                        new Status.Warning(leader, "upgrade", awaitsPartner ? AWAITS_UPGRADE : ""))
+                .filter(warning -> !warning.detail().isEmpty())
+                .toList();
     }
 
     @Override

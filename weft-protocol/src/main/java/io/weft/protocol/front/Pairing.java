@@ -10,13 +10,17 @@ import java.util.Locale;
  *
  * @param partner addresses of the other cluster
  * @param switches how often the two have swapped their roles
- * @param behindMs the age of the primary's state that the standby is known to have, or -1 if there is none
+ * @param behindMs the age of the primary's state that the standby is known to have, or -1 if there is none or that is unknown
  * @param problem why the standby does not get on, or empty
  */
 @Sized
 public record Pairing(Role role, List<String> partner, long switches, long behindMs, String problem) {
     /** How the leader of a new standby begins to say what it waits for, while it lets no node join. */
     public static final String AWAITS_PRIMARY = "its primary, as a new standby: ";
+
+    /** What a promoted cluster is told by an old primary that has left the pair in its own way. */
+    public static final String BOTH_ORDER = "the other cluster takes publishes too, since it has been promoted, detached or restored:"
+            + " stop one of the two";
 
     private static final String REFUSAL = "this cluster only serves readers: ";
 

@@ -183,7 +183,7 @@ public record Status() implements Request<Status.Report> {
     /**
      * What an operator must mend on a node.
      *
-     * @param kind {@code certificate}, {@code connections}, or on a standby {@code retention}
+     * @param kind {@code certificate}, {@code connections}, in a pair {@code upgrade}, or on a standby {@code retention}
      */
     @Sized
     public record Warning(int node, String kind, String detail) {}

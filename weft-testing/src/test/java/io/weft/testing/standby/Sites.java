@@ -1,10 +1,12 @@
 package io.weft.testing.standby;
 
+import static java.time.Duration.ofSeconds;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.front.Pairing;
 import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
@@ -105,6 +107,22 @@ final class Sites {
                 report -> report.pairing() != null
                         && report.pairing().behindMs() >= 0
                         && report.pairing().behindMs() < (world.nowNs() - sinceNs) / 1_000_000);
+    }
+
+    void switchTo(SimCluster standby) {
+        Pairing now = standby.await(client(standby).admin().standby().switchOver(ofSeconds(20), waiting -> {}));
+        assertThat(now.role()).isEqualTo(Role.PRIMARY);
+    }
+
+    /** Promotes a cluster, and runs until it takes publishes. */
+    void promote(SimCluster standby) {
+        standby.await(client(standby).admin().standby().promote());
+        standby.awaitHealthy();
+    }
+
+    /** A new one, with only that cluster's addresses. */
+    Publisher publisher(SimCluster cluster) {
+        return cluster.await(client(cluster).publisher().openAsync());
     }
 
     /** The messages that an old primary would drop, by position. */

@@ -48,7 +48,7 @@ class SwitchAndPromotionTest {
         for (SimCluster next : List.of(sites.west, sites.east)) {
             sites.world.run(ofSeconds(3));
             load.takeLongestWait();
-            switchTo(sites, next);
+            sites.switchTo(next);
             long before = load.acknowledged();
             sites.world.run(ofSeconds(6));
 
@@ -70,7 +70,7 @@ class SwitchAndPromotionTest {
         Transaction open = sites.east.await(weft.transactor("pay").openAsync()).begin();
         open.publish("orders", null, "staged".getBytes(UTF_8));
         sites.world.run(ofSeconds(1));
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
         open.publish("orders", null, "later".getBytes(UTF_8));
         sites.east.await(open.commitAsync());
 
@@ -96,7 +96,7 @@ class SwitchAndPromotionTest {
         sites.east.await(open.commitAsync());
         sites.world.run(ofSeconds(5));
 
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
         sites.world.run(ofSeconds(10));
 
         assertThat(sites.west.status().start()).isBetween(1L, recent);
@@ -115,7 +115,7 @@ class SwitchAndPromotionTest {
         sites.east.await(weft.admin().trim(300));
         sites.east.await(weft.admin().topics().delete("orders"));
         sites.west.start();
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
 
         assertThat(sites.publish(publisher, "orders", 0, 1)).isEqualTo(300);
     }
@@ -171,10 +171,10 @@ class SwitchAndPromotionTest {
         Admin admin = sites.client(sites.west).admin();
 
         assertThat(sites.west.status().warnings()).singleElement().asString().contains(key);
-        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining(key + " keeps less");
+        assertThatThrownBy(() -> sites.switchTo(sites.west)).hasMessageContaining(key + " keeps less");
         assertThatThrownBy(() -> sites.west.await(admin.standby().promote())).hasMessageContaining(key + " keeps less");
         sites.west.await(admin.changeSettings(Map.of(key, "unlimited")));
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
     }
 
     @ParameterizedTest
@@ -183,9 +183,9 @@ class SwitchAndPromotionTest {
         Sites sites = new Sites(17).start();
         change(sites, sites.east, Map.of(key, value, "repair.delay", "1h"));
 
-        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining(key + " keeps less");
+        assertThatThrownBy(() -> sites.switchTo(sites.west)).hasMessageContaining(key + " keeps less");
         change(sites, sites.west, Map.of(key, value));
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
     }
 
     @ParameterizedTest
@@ -198,14 +198,14 @@ class SwitchAndPromotionTest {
                 Map.of("retention.bytes", "40MB"),
                 Map.of("retention.bytes", "unlimited", "retention.bytes.1", "10MB"))) {
             change(sites, sites.west, less);
-            assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining("retention.bytes keeps less");
+            assertThatThrownBy(() -> sites.switchTo(sites.west)).hasMessageContaining("retention.bytes keeps less");
         }
 
         change(sites, sites.west, uneven);
-        switchTo(sites, sites.west);
-        switchTo(sites, sites.east);
+        sites.switchTo(sites.west);
+        sites.switchTo(sites.east);
         change(sites, sites.west, Map.of("retention.bytes", largest));
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
     }
 
     @Test
@@ -215,11 +215,11 @@ class SwitchAndPromotionTest {
         change(sites.start(), sites.east, Map.of("racks.min", "2"));
         Admin admin = sites.client(sites.west).admin();
 
-        assertThatThrownBy(() -> switchTo(sites, sites.west)).hasMessageContaining("racks.min=2");
+        assertThatThrownBy(() -> sites.switchTo(sites.west)).hasMessageContaining("racks.min=2");
         assertThat(sites.west.await(admin.standby().planPromotion()).weaknesses())
                 .containsExactly("the primary survives the loss of a rack, and the standby does not");
         change(sites, sites.east, Map.of("racks.min", "1"));
-        switchTo(sites, sites.west);
+        sites.switchTo(sites.west);
     }
 
     @Test
@@ -270,8 +270,8 @@ class SwitchAndPromotionTest {
         for (SimCluster cluster : List.of(sites.east, sites.west)) {
             cluster.await(sites.client(cluster).admin().reshard(2));
         }
-        switchTo(sites, sites.west);
-        switchTo(sites, sites.east);
+        sites.switchTo(sites.west);
+        sites.switchTo(sites.east);
         sites.west.ask(1, new SwitchRoles(0));
         sites.west.ask(1, promotion);
         sites.east.ask(1, detach);
@@ -382,9 +382,7 @@ class SwitchAndPromotionTest {
         for (int round = 0; round < 2; round++) {
             sites.world.run(ofSeconds(2));
             sites.separate();
-            long ceiling = sites.west
-                    .await(sites.client(sites.west).admin().standby().planPromotion())
-                    .ceiling();
+            long ceiling = sites.west.status().end() + 1000;
             CompletableFuture<Long> last = null;
             for (int i = 0; i < 1500; i++) {
                 last = publisher.publish("orders", null, new byte[1]);
@@ -400,10 +398,5 @@ class SwitchAndPromotionTest {
             }
             assertThat(sites.east.await(last)).isEqualTo(1500 * (round + 1) - 1);
         }
-    }
-
-    private static void switchTo(Sites sites, SimCluster standby) {
-        Pairing now = standby.await(sites.client(standby).admin().standby().switchOver(ofSeconds(20), waiting -> {}));
-        assertThat(now.role()).isEqualTo(Role.PRIMARY);
     }
 }

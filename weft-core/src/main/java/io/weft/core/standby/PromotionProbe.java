@@ -1,0 +1,67 @@
+package io.weft.core.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.root.Leadership;
+import io.weft.core.standby.CutMessages.AskStanding;
+import io.weft.core.standby.CutMessages.Standing;
+import io.weft.core.standby.PairCommands.EndPair;
+import io.weft.protocol.front.Pairing.Role;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the other cluster, before a promotion, whether it has detached this standby or been promoted itself. Silence is no objection,
+ * since a promotion is for a primary that is lost.
+ */
+final class PromotionProbe {
+    private static final Failure ASKING =
+            new Failure(Failure.Code.UNAVAILABLE, "the standby first asks whether the other cluster runs: try again");
+    private static final Failure PROMOTED =
+            new Failure(Failure.Code.INVALID, "the other cluster has been promoted: run `weft admin failback` here");
+
+    private final Pair pair;
+    private final Leadership leadership;
+    private final PartnerLink link;
+
+    /** Whether the other has been promoted. It is kept only for as long as the admin's client takes to ask again. */
+    private @Nullable CompletableFuture<Boolean> latest;
+
+    PromotionProbe(Pair pair, Leadership leadership, PartnerLink link) {
+        this.pair = pair;
+        this.leadership = leadership;
+        this.link = link;
+    }
+
+    /** Why a promotion must not be proposed now, or null. A standby that finds itself detached has that role by then. */
+    @Nullable
+    Failure objection() {
+        if (latest == null) {
+            latest = link.askEach(new AskStanding()).thenCompose(this::judge);
+            latest.whenComplete((isPromoted, thrown) -> leadership.loop().schedule(Times.IDLE_NS, () -> latest = null));
+        }
+        if (!latest.isDone() || latest.isCompletedExceptionally()) {
+            return ASKING;
+        }
+        return latest.join() ? PROMOTED : null;
+    }
+
+    private CompletableFuture<Boolean> judge(List<Standing> answers) {
+        long id = pair.partner().id();
+        return (answers.stream().anyMatch(this::hasDetached)
+                        ? leadership.commit(new EndPair(id))
+                        : completedFuture(new Done()))
+                .thenApply(done -> answers.stream().anyMatch(other -> other.promotedFrom() == id));
+    }
+
+    /** One in another history has been promoted, recovered or restored instead. */
+    private boolean hasDetached(Standing other) {
+        return other.history().equals(pair.history())
+                && (other.partner().role() == Role.ALONE
+                        || other.partner().id() != pair.partner().id());
+    }
+}
