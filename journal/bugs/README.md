@@ -333,6 +333,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [standby-switch-to-stopped-log](standby-switch-to-stopped-log.md) | A switch handed a healthy log to a standby that had lost segments |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promoted-unawares](standby-promoted-unawares.md) | Promoting a detached standby, or both sides of a switch, gave positions twice |
+| [standby-hole-counts-as-lost-messages](standby-hole-counts-as-lost-messages.md) | A promotion's hole counted as 2^40 unread messages, and its trim stopped readers |
+| [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
+| [standby-kafka-member-stays-at-old-primary](standby-kafka-member-stays-at-old-primary.md) | After a switch, a Kafka group's member kept its partitions at the old primary, and a transactional producer hung |
+| [standby-stops-telling-old-primary](standby-stops-telling-old-primary.md) | A promoted cluster that took a new standby never told its old primary |
 | [standby-takes-over-and-keeps-less](standby-takes-over-and-keeps-less.md) | A standby that kept less than its primary took over, and messages and offsets were deleted |
 | [standby-small-faults](standby-small-faults.md) | A standby's status miscounted or hid the cause, a POST hung, and racks were not compared |
 | [failback-drops-the-last-copy](failback-drops-the-last-copy.md) | An old primary failed back to one that had lost a segment or was rolled back, and dropped the only good log |

@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.core.view.PromotionHoles;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
@@ -64,7 +65,8 @@ final class TrimCommand implements Runnable {
                                     : "position " + position + " is past the end of the log, which is " + status.end());
                 }
                 nameGroups(weft, status.start());
-                long positions = Math.max(0, position - status.start());
+                List<Long> holes = status.holes() == null ? List.of() : status.holes().bounds();
+                long positions = new PromotionHoles(holes.stream().mapToLong(Long::longValue).toArray()).messagesIn(status.start(), position);
                 boolean someGivenUp =
                         positions > 0 && weft.admin().endOfGivenUp().join() > status.start();
                 boolean someKept = positions > 0 && status.archive() != null;

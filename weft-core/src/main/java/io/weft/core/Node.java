@@ -1,5 +1,6 @@
 package io.weft.core;
 
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -175,6 +176,11 @@ public final class Node {
     /** For any thread. Null until the node has joined, and the cluster's upgrade has ended. */
     public @Nullable Lineage lineage() {
         return agent.lineage();
+    }
+
+    /** For any thread. */
+    public PromotionHoles holes() {
+        return PromotionHoles.in(agent.latestView());
     }
 
     /** The newest format that the cluster may use, as far as this node knows. For any thread. */

@@ -80,7 +80,7 @@ final class Control {
         topics = new TopicTable(loop, weft, options.nodeId());
         conflicts = new Conflicts(topics);
         TopicIds ids = new TopicIds(topics, options.epochs());
-        discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics, ids);
+        discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics, ids, options.history());
         topicRequests = new TopicRequests(topics, ids, options.shared());
         records = new RecordDeletion(topics, weft.log());
         configs = new ConfigRequests(topics, options.shared());

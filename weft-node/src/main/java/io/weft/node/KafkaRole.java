@@ -69,17 +69,18 @@ final class KafkaRole {
                 host.accounts(),
                 settings.get(CACHE_BYTES),
                 new Shared(node),
-                () -> epochs(node.lineage()));
+                () -> epochs(node));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }
 
-    private static LeaderEpochs epochs(@Nullable Lineage lineage) {
+    private static LeaderEpochs epochs(Node node) {
+        Lineage lineage = node.lineage();
         return lineage == null
                 ? LeaderEpochs.NONE
                 : new LeaderEpochs(
                         lineage.number(),
-                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)));
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)), node.holes()::backFrom);
     }
 
     private static SharedSettings shared(Settings settings) {

@@ -298,6 +298,11 @@ public final class Catalog implements RootPart {
     }
 
     @Override
+    public void onTimeUnseen(long unseenMs) {
+        retention.pass(unseenMs);
+    }
+
+    @Override
     public void onEpoch(Epoch epoch) {
         unclosed.closeConfirmed();
     }

@@ -317,6 +317,14 @@ public final class Retention {
         marks.addAll(ages.marks);
     }
 
+    /** From a command: the whole log was there so long ago. */
+    void pass(long timeMs) {
+        if (inForce().get(StoreSettings.RETENTION_TIME) != Setting.UNLIMITED) {
+            age(new AgeLog(clockMs, root.end(), 0));
+            age(new AgeLog(clockMs + timeMs, root.end(), 0));
+        }
+    }
+
     /** A command that was on its way while the setting changed must not trim by the old one. */
     private Done age(AgeLog command) {
         root.requireWritable();

@@ -1,5 +1,6 @@
 package io.weft.core.lag;
 
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
@@ -401,10 +402,11 @@ final class BacklogCounter {
     }
 
     private Backlog inWholeLog(long at, Noted log) {
+        PromotionHoles holes = PromotionHoles.in(sources.cluster().view());
         return new Backlog(
-                Math.max(0, Math.min(below, log.end()) - Math.max(at, log.start())),
+                holes.messagesIn(Math.max(at, log.start()), Math.min(below, log.end())),
                 true,
-                Math.max(0, log.start() - at),
+                holes.messagesIn(at, log.start()),
                 true);
     }
 }

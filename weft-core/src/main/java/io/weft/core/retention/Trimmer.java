@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.catalog.ExcessWatch;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.NodeSettings.Role;
@@ -308,7 +309,7 @@ final class Trimmer {
                 dropTarget();
                 excess.onTrimmed();
                 requestMovedNs = leadership.loop().nowNs();
-                unlogged.merge(cause, trimmed.start() - from, Long::sum);
+                unlogged.merge(cause, PromotionHoles.in(root.view()).messagesIn(from, trimmed.start()), Long::sum);
                 if (uncounted) {
                     LOG.warn(
                             "Forced the trim of positions {} to {}. They were not counted, so Kafka's offsets jump,"

@@ -137,6 +137,10 @@ public final class Mirror {
         shards.renewAll();
     }
 
+    public void passUnseenTime(long unseenMs) {
+        machine.parts().forEach(part -> part.onTimeUnseen(unseenMs));
+    }
+
     /** Begins a new history, whose log goes on at a position after one hole. */
     public void branchAt(long position, long random) {
         histories.branch(random);

@@ -102,6 +102,9 @@ public interface RootPart {
     /** From a command: the cluster is about to stop ordering, or has taken that over, so no node's work for the log goes on. */
     default void onSiteChanged() {}
 
+    /** From a promotion, before its hole: at least so long has passed since this state, and the old primary's clocks may have counted it. */
+    default void onTimeUnseen(long unseenMs) {}
+
     /** On the leader, for the status. It is null unless the cluster has a partner. */
     default @Nullable Pairing pairing() {
         return null;

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.context.RackRule;
 import io.weft.core.diagnosis.SlowStages;
@@ -122,7 +123,7 @@ final class StatusReporter {
         String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
         int copies = machine.faults() + 1;
         VoterReplacer seats = Objects.requireNonNull(voterReplacer.get());
-        long passed = PromotionHoles.in(view).positionsFrom(ArchiveBounds.logStart(view));
+        long passed = PromotionHoles.in(view).positionsIn(ArchiveBounds.logStart(view), Long.MAX_VALUE);
         return new Status.Report(
                 members.clusterId(),
                 node,
@@ -172,7 +173,7 @@ final class StatusReporter {
                         .flatMap(part -> Stream.ofNullable(part.pairing()))
                         .findAny()
                         .orElse(null),
-                passed == 0 ? null : new Status.Holes(passed));
+                passed == 0 ? null : new Status.Holes(passed, LongArrayList.wrap(PromotionHoles.in(view).bounds())));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -127,7 +127,7 @@ final class CutFollower {
     }
 
     private void nextRound() {
-        Role role = pair.partner().role();
+        Role role = pair.counterpart().role();
         boolean isNew = pair.root.view().fact(Lineage.class) == null;
         if (!leadership.isActive() || !(isNew || role.follows() || role == Role.PROMOTED)) {
             link.disconnect();
@@ -182,9 +182,9 @@ final class CutFollower {
     }
 
     private CompletableFuture<Done> tellOfPromotion() {
-        Partner self = pair.self();
-        return link.ask(new Supersede(self.id(), self.addresses()))
-                .thenCompose(told -> leadership.commit(new EndPair(self.id())));
+        long id = pair.counterpart().id();
+        return link.ask(new Supersede(id, pair.self().addresses()))
+                .thenCompose(told -> leadership.commit(new EndPair(id)));
     }
 
     private CompletableFuture<Done> follow() {
@@ -290,6 +290,7 @@ final class CutFollower {
                 })
                 .thenApply(loaded -> {
                     wantedEnd = cut.wantedEnd();
+                    probe.onCut();
                     return new Done();
                 });
     }

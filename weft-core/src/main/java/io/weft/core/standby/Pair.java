@@ -1,5 +1,7 @@
 package io.weft.core.standby;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.core.standby.PairCommands.NoteSilence;
 import io.weft.core.standby.PairCommands.FreeSegments;
 import io.weft.protocol.wire.Added;
 import io.weft.core.retention.Trims;
@@ -107,6 +109,10 @@ final class Pair {
     private Loaded loaded = Loaded.NOTHING;
     private long standbyHadMs;
     private long freedEnd;
+    private long silentMs;
+
+    /** The old primary of a promoted cluster that has taken a standby before it could tell that. */
+    private @Nullable Partner untold;
 
     /**
      * The last cut.
@@ -122,7 +128,7 @@ final class Pair {
     }
 
     @Sized
-    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces, @Added long standbyHadMs, @Added long freedEnd) {}
+    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces, @Added long standbyHadMs, @Added long freedEnd, @Added long silentMs, @Added @Nullable Partner untold) {}
 
     Pair(RootState root, Mirror mirror, MirroredSegments segments, EpochLog epochs, Trims trims) {
         this.trims = trims;
@@ -146,6 +152,10 @@ final class Pair {
         requests.command(LoadCut.class, this::addPiece);
         requests.command(FreeSegments.class, this::free);
         requests.command(Windows.Stated.class, command -> Windows.note(root, command));
+        requests.command(NoteSilence.class, command -> {
+            silentMs = command.cut().equals(loaded.mark) ? Math.max(silentMs, command.silentMs()) : silentMs;
+            return new Done();
+        });
         requests.command(EndPair.class, this::end);
         requests.command(Promote.class, this::promote);
         requests.command(NoteShared.class, this::noteShared);
@@ -154,6 +164,11 @@ final class Pair {
 
     Partner partner() {
         return Partner.in(root.view());
+    }
+
+    /** The cluster that this one's leader has questions or news for, with this one's role towards it. */
+    Partner counterpart() {
+        return untold == null ? partner() : untold;
     }
 
     /** This cluster's fact as its partner is to keep it. */
@@ -226,7 +241,7 @@ final class Pair {
     }
 
     void save(ByteBuf out) {
-        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces), standbyHadMs, freedEnd));
+        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces), standbyHadMs, freedEnd, silentMs, untold));
     }
 
     void load(ByteBuf in) {
@@ -234,6 +249,8 @@ final class Pair {
         loaded = saved.loaded;
         standbyHadMs = saved.standbyHadMs;
         freedEnd = saved.freedEnd;
+        silentMs = saved.silentMs;
+        untold = saved.untold;
         ahead.clear();
         ahead.addAll(LongArrayList.wrap(saved.ahead));
         pieces = Unpooled.buffer().writeBytes(saved.pieces);
@@ -245,6 +262,7 @@ final class Pair {
         if (takes(standby)) {
             set(new Partner(Role.PRIMARY, standby.id(), 0, standby.addresses(), root.end() + command.window()));
             standbyHadMs = 0;
+            untold = own.role() == Role.PROMOTED && root.view().hasFormat(7) ? own : null;
         } else if (own.role() == Role.PRIMARY && serves(standby)) {
             long ceiling = ceilingAfter(standby, command.limit());
             standbyHadMs = command.hadMs() == 0 ? standbyHadMs : command.hadMs();
@@ -269,10 +287,12 @@ final class Pair {
     private void setLoaded(Cut.Mark mark, long askedMs, Mirror.Counters counters, Keeping keeping) {
         long nextSegment = root.view().hasFormat(7) ? counters.nextSegment() : 0;
         loaded = new Loaded(mark, askedMs, counters.wallMs(), keeping, nextSegment);
+        silentMs = 0;
         freedEnd = 0;
     }
 
     private void stopOrdering() {
+        untold = null;
         mirror.changeSite();
         segments.closeAll();
     }
@@ -283,6 +303,7 @@ final class Pair {
         } else if (partner().role() == Role.ALONE) {
             throw new Refusal(Failure.Code.NOT_FOUND, "this cluster has no standby");
         }
+        untold = null;
         set(partner().as(Role.ALONE));
         return new Done();
     }
@@ -375,6 +396,7 @@ final class Pair {
     }
 
     private Done end(EndPair command) {
+        untold = counterpart().id() == command.pair() ? null : untold;
         Partner own = partner();
         if (own.id() == command.pair() && (own.role().follows() || own.role() == Role.PROMOTED)) {
             set(own.as(own.role().follows() ? Role.DETACHED : Role.ALONE));
@@ -393,6 +415,9 @@ final class Pair {
         mirror.changeSite();
         History left = history();
         long sharedEnd = root.end();
+        if (silentMs > 0) {
+            mirror.passUnseenTime(silentMs);
+        }
         mirror.branchAt(takeover.holeEnd(), command.random() & Long.MAX_VALUE);
         if (freedEnd() > 0) {
             trims.onFreed(freedEnd);

@@ -46,6 +46,10 @@ final class PairCommands {
     @Tag(0x57DB0038)
     record FreeSegments(long[] segments, long end) implements Request<Done>, Upgrade.Format7 {}
 
+    /** On a standby that may be promoted next: it has run for at least so long since it got a cut. */
+    @Tag(0x57DB003A)
+    record NoteSilence(Cut.Mark cut, long silentMs) implements Request<Done>, Upgrade.Format7 {}
+
     /** On an old primary: the promoted cluster has these segments too. */
     @Tag(0x57DB0036)
     record NoteShared(boolean isFirst, long[] segments) implements Request<Done>, Upgrade.Format6 {}

@@ -62,7 +62,7 @@ final class PartnerLink {
     }
 
     private List<String> addresses() {
-        return Stream.concat(pair.partner().addresses().stream(), configured.stream())
+        return Stream.concat(pair.counterpart().addresses().stream(), configured.stream())
                 .distinct()
                 .toList();
     }

@@ -2,6 +2,8 @@ package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.standby.PairCommands.NoteSilence;
+import java.util.concurrent.TimeUnit;
 import io.weft.core.root.Leadership;
 import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.Standing;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the other cluster, before a promotion, whether it has detached this standby or been promoted itself. Silence is no objection,
  * since a promotion is for a primary that is lost.
+ *
+ * <p>It also notes how long ago the last cut came, so that what has expired on the primary since then does not come back. That counts
+ * only briefly: age stands still while a cluster is down, and nobody knows when the primary stopped.
  */
 final class PromotionProbe {
     private static final Failure ASKING =
@@ -28,6 +33,8 @@ final class PromotionProbe {
     private final Leadership leadership;
     private final PartnerLink link;
 
+    private long cutNs;
+
     /** Whether the other has been promoted. It is kept only for as long as the admin's client takes to ask again. */
     private @Nullable CompletableFuture<Boolean> latest;
 
@@ -35,13 +42,19 @@ final class PromotionProbe {
         this.pair = pair;
         this.leadership = leadership;
         this.link = link;
+        onCut();
+    }
+
+    /** The cut that is loaded came no later than now. */
+    void onCut() {
+        cutNs = leadership.loop().nowNs();
     }
 
     /** Why a promotion must not be proposed now, or null. A standby that finds itself detached has that role by then. */
     @Nullable
     Failure objection() {
         if (latest == null) {
-            latest = link.askEach(new AskStanding()).thenCompose(this::judge);
+            latest = link.askEach(new AskStanding()).thenCombine(pause(), (answers, done) -> answers).thenCompose(this::judge);
             latest.whenComplete((isPromoted, thrown) -> leadership.loop().schedule(Times.IDLE_NS, () -> latest = null));
         }
         if (!latest.isDone() || latest.isCompletedExceptionally()) {
@@ -50,11 +63,19 @@ final class PromotionProbe {
         return latest.join() ? PROMOTED : null;
     }
 
+    /** A cut's clock is up to a tick old, so the primary's can have gone on by more than the time since the cut. */
+    private CompletableFuture<Done> pause() {
+        CompletableFuture<Done> over = new CompletableFuture<>();
+        leadership.loop().schedule(2 * Times.SLOW_TICK_NS, () -> over.complete(new Done()));
+        return over;
+    }
+
     private CompletableFuture<Boolean> judge(List<Standing> answers) {
         long id = pair.partner().id();
-        return (answers.stream().anyMatch(this::hasDetached)
-                        ? leadership.commit(new EndPair(id))
-                        : completedFuture(new Done()))
+        long silentMs = TimeUnit.NANOSECONDS.toMillis(Math.min(leadership.loop().nowNs() - cutNs, Times.REQUEST_NS));
+        return leadership.commit(answers.stream().anyMatch(this::hasDetached)
+                        ? new EndPair(id)
+                        : new NoteSilence(pair.loaded().mark(), silentMs))
                 .thenApply(done -> answers.stream().anyMatch(other -> other.promotedFrom() == id));
     }
 

@@ -240,7 +240,7 @@ public final class Standby implements RootPart {
         leadership = term;
         failback = new Failback(pair, term, root::voters);
         source.onLeading();
-        Role role = pair.partner().role();
+        Role role = pair.counterpart().role();
         if (role.follows() || role == Role.PROMOTED || pair.mirror.awaitsPrimary()) {
             follower = new CutFollower(host.settings(), pair, term);
             follower.start();

@@ -74,7 +74,7 @@ public final class TopicRetention implements RootPart {
 
     @Override
     public void register(Requests requests) {
-        requests.command(AgeTopics.class, this::age);
+        requests.command(AgeTopics.class, command -> age(command, TOPICS_AT_ONCE));
         requests.command(ShrinkTopics.class, this::shrink);
         requests.query(AskExpired.class, ask -> new Expired(expiredEnd()));
     }
@@ -108,8 +108,26 @@ public final class TopicRetention implements RootPart {
         new SizeWatch(leadership, root, topics, address).start();
     }
 
+    /** Whatever the old primary has hidden meanwhile is hidden here too, before anything is served. */
+    @Override
+    public void onTimeUnseen(long unseenMs) {
+        if (isClockNeeded()) {
+            marks.add(marks.clockMs() + 1, root.end());
+            age(new AgeTopics(marks.clockMs() + unseenMs, root.end()), Long.MAX_VALUE);
+        }
+    }
+
+    private boolean isClockNeeded() {
+        long logMs = logRetentionMs();
+        return (marks.isLogLimited() && logMs == UNLIMITED)
+                || (topics.hasConditional() && expiredEnd() < root.end())
+                || topics.withRetention().stream()
+                        .anyMatch(topic ->
+                                topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor());
+    }
+
     /** A command changes only so many topics, so that epochs are not held up. Those that are furthest behind go first. */
-    private Done age(AgeTopics command) {
+    private Done age(AgeTopics command, long mostTopics) {
         marks.add(command.clockMs, command.end);
         marks.setLogLimited(root.view().hasFormat(5) && logRetentionMs() != UNLIMITED);
         long logMs = inheritedMs();
@@ -117,7 +135,7 @@ public final class TopicRetention implements RootPart {
         topics.withRetention().stream()
                 .filter(topic -> due(topic, logMs) > topic.floor())
                 .sorted(Comparator.comparingLong(Topic::version))
-                .limit(TOPICS_AT_ONCE)
+                .limit(mostTopics)
                 .toList()
                 .forEach(topic -> editor.put(editor.raised(topic, due(topic, logMs), new long[0])));
         return new Done();
@@ -174,12 +192,7 @@ public final class TopicRetention implements RootPart {
         /** A long gap between ticks is a pause, in which nobody could read. */
         void tick() {
             long nowNs = leadership.loop().nowNs();
-            long logMs = logRetentionMs();
-            if ((marks.isLogLimited() && logMs == UNLIMITED)
-                    || (topics.hasConditional() && expiredEnd() < root.end())
-                    || topics.withRetention().stream()
-                            .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED
-                                    || due(topic, logMs) > topic.floor())) {
+            if (isClockNeeded()) {
                 clockNs += Math.min(nowNs - tickedNs, 2 * Times.SLOW_TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }

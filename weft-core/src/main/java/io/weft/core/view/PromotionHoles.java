@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
- * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for the status,
+ * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for counts,
  * and for work that is planned by position before they are read.
  *
  * @param bounds the first position and the end of each of the latest holes, rising
@@ -27,13 +27,24 @@ public record PromotionHoles(long[] bounds) {
                 .toArray());
     }
 
-    /** How many positions from this one on lie in holes. */
-    public long positionsFrom(long start) {
+    /** How many positions of a range lie in holes. */
+    public long positionsIn(long from, long to) {
         long positions = 0;
         for (int i = 0; i < bounds.length; i += 2) {
-            positions += Math.max(0, bounds[i + 1] - Math.max(start, bounds[i]));
+            positions += Math.max(0, Math.min(to, bounds[i + 1]) - Math.max(from, bounds[i]));
         }
         return positions;
+    }
+
+    /** How many do not. It is 0 if the range ends before it begins. */
+    public long messagesIn(long from, long to) {
+        return Math.max(0, to - from) - positionsIn(from, to);
+    }
+
+    /** The lowest position from which there is nothing but holes up to this one. */
+    public long backFrom(long end) {
+        long first = before(end - 1);
+        return first < end - 1 ? backFrom(first) : end;
     }
 
     /** The first position of the hole that has this one, or else this one. */

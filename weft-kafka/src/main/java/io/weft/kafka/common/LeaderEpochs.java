@@ -1,5 +1,6 @@
 package io.weft.kafka.common;
 
+import java.util.function.LongUnaryOperator;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -9,9 +10,14 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * @param current negative until the node has joined
  * @param sharedEnds for each earlier history, the position below which it agrees with this one
+ * @param backOverHoles gives the lowest position from which promotions have passed over all up to a given one
  */
-public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
+public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds, LongUnaryOperator backOverHoles) {
     public static final LeaderEpochs NONE = new LeaderEpochs(-1, Map.of());
+
+    public LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
+        this(current, sharedEnds, LongUnaryOperator.identity());
+    }
 
     /** Whether a client must first look at the metadata again, or wait for this listener to hear of a new history. */
     public Errors check(int believed) {
@@ -26,9 +32,9 @@ public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
         return epoch < 0 || epoch == Math.max(0, current) ? Long.MAX_VALUE : sharedEnds.getOrDefault(epoch, 0L);
     }
 
-    /** Whether nothing has been ordered since a recovery, in a log that ends at a position. */
+    /** Whether nothing has been ordered since a recovery or a promotion, in a log that ends at a position. */
     public boolean beganAt(long end) {
-        return sharedEnds.containsValue(end);
+        return sharedEnds.containsValue(backOverHoles.applyAsLong(end));
     }
 
     /** As {@link #sharedEnd}, for a commit, whose epoch 0 may be a field that was left unset. It is meant if an earlier history had it. */

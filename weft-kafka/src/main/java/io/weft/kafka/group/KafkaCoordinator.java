@@ -3,6 +3,7 @@ package io.weft.kafka.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Internals;
@@ -69,6 +70,7 @@ public final class KafkaCoordinator {
     private final Groups store;
     private final MemoryShare memory;
     private final Listeners listeners;
+    private final HistoryGate history;
     private final MemberIds memberIds;
     private final long process;
     private final Map<String, ClassicGroup> groups = new HashMap<>();
@@ -87,6 +89,7 @@ public final class KafkaCoordinator {
 
     public KafkaCoordinator(
             Loop loop, Weft weft, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
+        this.history = history;
         this.memberIds = new MemberIds(history);
         this.memory = memory;
         this.loop = loop;
@@ -99,6 +102,11 @@ public final class KafkaCoordinator {
 
     public CompletableFuture<JoinGroupResponseData> join(Caller caller, JoinGroupRequestData request) {
         memberIds.check(request.memberId(), Errors.INCONSISTENT_CLUSTER_ID);
+        PrimaryNote primary = history.primary();
+        if (primary != null) {
+            LOG.warn("A Kafka group was refused: {}", Pairing.refusal(primary.addresses()).message());
+            throw Errors.POLICY_VIOLATION.exception();
+        }
         int sessionMs = request.sessionTimeoutMs();
         if (sessionMs < LEAST_SESSION_MS || sessionMs > LONGEST_SESSION_MS) {
             throw Errors.INVALID_SESSION_TIMEOUT.exception();
@@ -122,7 +130,7 @@ public final class KafkaCoordinator {
     }
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
-        checkHistory(request.memberId());
+        checkMember(request.memberId());
         return with(caller, request.groupId(), false, group -> {
             reserve(
                     caller,
@@ -136,7 +144,7 @@ public final class KafkaCoordinator {
     }
 
     public CompletableFuture<HeartbeatResponseData> heartbeat(Caller caller, HeartbeatRequestData request) {
-        checkHistory(request.memberId());
+        checkMember(request.memberId());
         return with(caller, request.groupId(), false, group -> completedFuture(group.heartbeat(request)));
     }
 
@@ -158,6 +166,14 @@ public final class KafkaCoordinator {
             // Whoever has seen the last member go may delete the group at once.
             return group.isEmpty() ? group.flush().thenApply(stored -> response) : completedFuture(response);
         });
+    }
+
+    /** A cluster that only serves readers has no members. Only this error makes every client give up its partitions at once. */
+    private void checkMember(String memberId) {
+        if (history.primary() != null) {
+            throw Errors.UNKNOWN_MEMBER_ID.exception();
+        }
+        checkHistory(memberId);
     }
 
     /** Sends a member of another history back to join, where it fails. */
@@ -388,7 +404,7 @@ public final class KafkaCoordinator {
         for (Map.Entry<String, ClassicGroup> entry : List.copyOf(groups.entrySet())) {
             ClassicGroup group = entry.getValue();
             boolean idle = group.isEmpty() && loop.nowNs() - group.usedNs() > IDLE_NS;
-            if (group.isDeposed() || idle || (moved && !listeners.coordinates(entry.getKey()))) {
+            if (group.isDeposed() || idle || history.primary() != null || (moved && !listeners.coordinates(entry.getKey()))) {
                 groups.remove(entry.getKey());
                 group.depose();
             } else {

@@ -46,7 +46,7 @@ final class WholeLog {
         return askBounds.get().thenCompose(bounds -> {
             boolean endsInRecord = seesAll && !epochs.beganAt(bounds.end());
             if (endsInRecord && timeMs.isEmpty()) {
-                return completedFuture(PartitionExtent.byPosition(null, bounds, 0, bounds.start(), bounds.end()));
+                return completedFuture(PartitionExtent.byPosition(null, bounds, 0, epochs.backOverHoles().applyAsLong(bounds.start()), bounds.end()));
             }
             return refreshTopics.get().thenCompose(fresh -> {
                 List<Topic> seen = topics.all().stream()
@@ -54,7 +54,7 @@ final class WholeLog {
                         .toList();
                 return places(seen, timeMs, bounds.start(), bounds.end())
                         .thenApply(answers -> answers.isPresent()
-                                ? joined(seen, answers.get(), bounds, seesAll)
+                                ? joined(seen, answers.get(), bounds, seesAll, epochs)
                                 : uncounted(seen, bounds, seesAll));
             });
         });
@@ -77,9 +77,9 @@ final class WholeLog {
         return seen.stream().map(topic -> new Question(topic.name(), lookups)).toList();
     }
 
-    private static PartitionExtent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll) {
+    private static PartitionExtent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll, LeaderEpochs epochs) {
         long start = answers.stream().mapToLong(Answer::start).reduce(bounds.start(), Math::max);
-        long earliest = seesAll ? start : 0;
+        long earliest = seesAll ? epochs.backOverHoles().applyAsLong(start) : 0;
         long latest = 0;
         long uncountedEnd = 0;
         long found = bounds.end();

@@ -2,6 +2,9 @@ package io.weft.kafka.topic;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.weft.protocol.net.HistoryGate;
+import io.weft.protocol.net.PrimaryNote;
+import io.weft.protocol.front.Pairing;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
@@ -49,9 +52,11 @@ public final class Discovery {
     private final Listeners listeners;
     private final TopicTable table;
     private final TopicIds ids;
+    private final HistoryGate history;
 
     public Discovery(
-            String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids) {
+            String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids, HistoryGate history) {
+        this.history = history;
         this.epochs = epochs;
         this.clusterId = clusterId;
         this.listeners = listeners;
@@ -126,9 +131,13 @@ public final class Discovery {
     }
 
     /** Only this response can tell the cause. librdkafka retries all other errors until its timeout, and Java's client hides the message of that one. */
-    private static void checkTransactionalId(Caller caller, String id) {
+    private void checkTransactionalId(Caller caller, String id) {
         try {
             Verdicts.claim(caller.principal(), id, ProducerMessages.NO_PRODUCER, -1);
+            PrimaryNote primary = history.primary();
+            if (primary != null) {
+                throw Errors.POLICY_VIOLATION.exception(Pairing.refusal(primary.addresses()).message());
+            }
         } catch (ApiException e) {
             throw caller.software() == Software.PERHAPS_LIBRDKAFKA
                     ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(e.getMessage())

@@ -2,6 +2,7 @@ package io.weft.kafka.transaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.protocol.front.Pairing;
 import io.weft.client.Gateway;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
@@ -351,6 +352,10 @@ public final class TransactionSession {
             if (!message.equals(loggedCause)) {
                 loggedCause = message;
                 LOG.warn("A transactional producer was refused: {}", message);
+            }
+            if (Pairing.isRefusal(message)) {
+                // The client then asks for its coordinator, and only that answer can name the primary.
+                throw Errors.NOT_COORDINATOR.exception(message);
             }
             throw (tooNew ? Errors.UNSUPPORTED_VERSION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception(message);
         });

@@ -124,9 +124,9 @@ public record Status() implements Request<Status.Report> {
         }
     }
 
-    /** How many positions of the log promotions have passed over. */
+    /** How many positions of the log promotions have passed over, and the first position and the end of each hole. */
     @Sized
-    public record Holes(long positions) {}
+    public record Holes(long positions, @Added List<Long> bounds) {}
 
     /** A change of f that is under way, and what is left of it, in words. */
     @Sized

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.Node;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.history.Lineage;
@@ -97,7 +98,7 @@ public final class SimFetching {
         String address = cluster.machine(id).address();
         weft = Internals.inNode(List.of(loop), address);
         TopicTable topics = new TopicTable(loop, weft, id);
-        Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
+        Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id));
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
         context = new FetchHandler.Context(
                 loop,
@@ -119,12 +120,13 @@ public final class SimFetching {
                 epochs);
     }
 
-    private static LeaderEpochs epochs(Lineage lineage) {
+    private static LeaderEpochs epochs(Node node) {
+        Lineage lineage = node.lineage();
         return lineage == null
                 ? LeaderEpochs.NONE
                 : new LeaderEpochs(
                         lineage.number(),
-                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)));
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)), node.holes()::backFrom);
     }
 
     /** For a log in which a recovery may have left gaps, which are passed with empty batches. */

@@ -97,6 +97,19 @@ class GuardedTakeoverTest {
         assertThat(sites.west.status().pairing().problem()).isEqualTo(Pairing.BOTH_ORDER);
     }
 
+    @Test
+    void aPromotedClusterWithANewStandbyStillTellsItsOldPrimary() {
+        sites.start().separate();
+        sites.promote(sites.west);
+        SimCluster next = sites.west.standby("wx", 1).start();
+        sites.west.stop(sites.west.status().rootLeader());
+        sites.world.run(ofSeconds(5));
+        sites.world.network().heal();
+
+        sites.awaitRole(sites.east, Role.SUPERSEDED);
+        sites.awaitCaughtUp(next);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bothSidesOfABrokenSwitchDoNotGiveTheSamePositions(boolean canAsk) {
