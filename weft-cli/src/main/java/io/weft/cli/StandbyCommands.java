@@ -35,7 +35,9 @@ final class StandbyCommands {
                 pairing.behindMs() < 0 ? "making its first copy" : "%,d ms behind".formatted(pairing.behindMs());
         System.out.println(
                 switch (pairing.role()) {
-                    case ALONE, PRIMARY -> "Its standby at " + other + " is " + (pairing.behindMs() < 0 ? "not known to have a copy" : behind);
+                    case ALONE, PRIMARY ->
+                        "Its standby at " + other + " is "
+                                + (pairing.behindMs() < 0 ? "not known to have a copy" : behind);
                     case STARTING, STANDBY -> "It is a standby of " + other + ", and is " + behind;
                     case DETACHED -> "IT HAS BEEN DETACHED from " + other + ", and only serves what it had then";
                     case PROMOTED ->

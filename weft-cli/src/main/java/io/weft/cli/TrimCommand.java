@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import io.weft.core.view.PromotionHoles;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
@@ -9,6 +8,7 @@ import io.weft.client.Lag;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.front.Status;
@@ -65,8 +65,11 @@ final class TrimCommand implements Runnable {
                                     : "position " + position + " is past the end of the log, which is " + status.end());
                 }
                 nameGroups(weft, status.start());
-                List<Long> holes = status.holes() == null ? List.of() : status.holes().bounds();
-                long positions = new PromotionHoles(holes.stream().mapToLong(Long::longValue).toArray()).messagesIn(status.start(), position);
+                List<Long> holes =
+                        status.holes() == null ? List.of() : status.holes().bounds();
+                long positions = new PromotionHoles(
+                                holes.stream().mapToLong(Long::longValue).toArray())
+                        .messagesIn(status.start(), position);
                 boolean someGivenUp =
                         positions > 0 && weft.admin().endOfGivenUp().join() > status.start();
                 boolean someKept = positions > 0 && status.archive() != null;

@@ -1,6 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -65,6 +64,7 @@ import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.topicindex.TrimNotes;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;

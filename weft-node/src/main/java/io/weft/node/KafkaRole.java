@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Starts the Kafka listener beside a node's own port: on the same interface, and behind the same TLS and gate. */
 final class KafkaRole {
@@ -80,7 +79,8 @@ final class KafkaRole {
                 ? LeaderEpochs.NONE
                 : new LeaderEpochs(
                         lineage.number(),
-                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)), node.holes()::backFrom);
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)),
+                        node.holes()::backFrom);
     }
 
     private static SharedSettings shared(Settings settings) {

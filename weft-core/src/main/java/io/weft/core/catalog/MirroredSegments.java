@@ -77,7 +77,8 @@ public final class MirroredSegments {
 
     /** Of the closed segments and the others. */
     public LongStream ids() {
-        return LongStream.concat(closedIds(), root.view().unclosedSegments().keySet().stream().mapToLong(id -> id));
+        return LongStream.concat(
+                closedIds(), root.view().unclosedSegments().keySet().stream().mapToLong(id -> id));
     }
 
     public boolean isClosed(long segment) {

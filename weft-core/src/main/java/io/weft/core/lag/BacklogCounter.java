@@ -1,6 +1,5 @@
 package io.weft.core.lag;
 
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
@@ -11,6 +10,7 @@ import io.weft.core.topicindex.TrimNotes.Noted;
 import io.weft.core.topicindex.TrimNotes.Notes;
 import io.weft.core.topicindex.TrimNotes.Subject;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages.Resume;

@@ -94,7 +94,8 @@ public final class Repairer {
     public void rebuild(Closed segment, boolean isClosed, Fetcher source, Reply<Done> reply) {
         begin(
                 new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark(), 0),
- isClosed, source,
+                isClosed,
+                source,
                 reply);
     }
 

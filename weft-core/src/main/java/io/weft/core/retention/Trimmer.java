@@ -1,6 +1,5 @@
 package io.weft.core.retention;
 
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.catalog.ExcessWatch;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.NodeSettings.Role;
@@ -11,6 +10,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Status;

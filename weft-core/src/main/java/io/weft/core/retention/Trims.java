@@ -1,7 +1,5 @@
 package io.weft.core.retention;
 
-import io.weft.protocol.front.Pairing.Role;
-import io.weft.core.view.Partner;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.archive.ArchiveRegistry;
@@ -16,6 +14,7 @@ import io.weft.core.root.WayBack;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Partner;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -23,6 +22,7 @@ import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.AskRetention.RetentionState;
+import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;

@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.protocol.wire.Added;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.weft.core.history.Lineage;
 import io.weft.core.history.NotedEpoch;
 import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
@@ -48,7 +48,14 @@ public final class Mirror {
 
     /** The counters that must never go back, whichever cluster orders. Release 0.6 gives no format and no start. */
     @Sized
-    public record Counters(long end, long nextEpoch, long wallMs, long nextSegment, long lastGeneration, @Added int format, @Added long start) {}
+    public record Counters(
+            long end,
+            long nextEpoch,
+            long wallMs,
+            long nextSegment,
+            long lastGeneration,
+            @Added int format,
+            @Added long start) {}
 
     Mirror(RootMachine machine, Shards shards, Histories histories, PairFormat format) {
         this.format = format;
@@ -76,7 +83,8 @@ public final class Mirror {
                 machine.wallMs(),
                 machine.view().nextSegment(),
                 shards.lastGeneration(),
- machine.view().format(), machine.view().start());
+                machine.view().format(),
+                machine.view().start());
     }
 
     /**

@@ -377,12 +377,11 @@ public final class Root implements Requests, LocalRoot {
                     "Raising the cluster's format from {} to {}", machine.view().format(), Upgrade.NEWEST_FORMAT);
         }
         int format = histories.awaitsPrimary() ? PairFormat.FIRST : Upgrade.NEWEST_FORMAT;
-        leading.submit(
-                new Members.RaiseUnserved(format), done -> beginWork(consensus, leading), failure -> {
-                    if (leading.isActive()) {
-                        loop.execute(() -> raiseFormat(consensus, leading));
-                    }
-                });
+        leading.submit(new Members.RaiseUnserved(format), done -> beginWork(consensus, leading), failure -> {
+            if (leading.isActive()) {
+                loop.execute(() -> raiseFormat(consensus, leading));
+            }
+        });
     }
 
     private void beginWork(Consensus consensus, LeaderTerm leading) {

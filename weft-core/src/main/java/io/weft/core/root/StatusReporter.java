@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.context.RackRule;
 import io.weft.core.diagnosis.SlowStages;
@@ -17,6 +16,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -173,7 +173,11 @@ final class StatusReporter {
                         .flatMap(part -> Stream.ofNullable(part.pairing()))
                         .findAny()
                         .orElse(null),
-                passed == 0 ? null : new Status.Holes(passed, LongArrayList.wrap(PromotionHoles.in(view).bounds())));
+                passed == 0
+                        ? null
+                        : new Status.Holes(
+                                passed,
+                                LongArrayList.wrap(PromotionHoles.in(view).bounds())));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

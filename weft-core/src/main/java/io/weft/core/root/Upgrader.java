@@ -1,12 +1,12 @@
 package io.weft.core.root;
 
-import io.weft.protocol.front.Pairing.Role;
-import io.weft.core.view.Partner;
 import io.weft.core.history.Origin;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
 import io.weft.core.view.Member;
+import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;

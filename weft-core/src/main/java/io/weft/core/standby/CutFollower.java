@@ -2,10 +2,6 @@ package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.protocol.wire.Request;
-import io.weft.core.standby.CutMessages.Standing;
-import io.weft.core.standby.CutMessages.AskStanding;
-import io.weft.core.root.PairFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.MirroredSegments.Row;
@@ -14,12 +10,15 @@ import io.weft.core.history.Lineage;
 import io.weft.core.host.Settings;
 import io.weft.core.host.Steps;
 import io.weft.core.root.Leadership;
+import io.weft.core.root.PairFormat;
 import io.weft.core.root.Refusal;
 import io.weft.core.standby.CutMessages.AskCut;
 import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
+import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.ReadCut;
+import io.weft.core.standby.CutMessages.Standing;
 import io.weft.core.standby.CutMessages.Supersede;
 import io.weft.core.standby.PairCommands.BeginFollowing;
 import io.weft.core.standby.PairCommands.EndPair;
@@ -31,6 +30,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -172,8 +172,8 @@ final class CutFollower {
         pair.mirror.format().allow(primarys);
         int own = pair.root.view().format();
         if (Math.max(primarys, PairFormat.FIRST) != own) {
-            throw unavailable(                    "the clusters have different formats, until every node of the " + (primarys > own ? "standby" : "primary")
-                            + " is up and runs the other's release");
+            throw unavailable("the clusters have different formats, until every node of the "
+                    + (primarys > own ? "standby" : "primary") + " is up and runs the other's release");
         }
     }
 

@@ -1,11 +1,11 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.wire.Added;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.history.Lineage;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -48,7 +48,10 @@ final class CutMessages {
             long window,
             long behindMs,
             boolean handOver,
-            long[] toClose, @Added int format, @Added long limit, @Added String problem)
+            long[] toClose,
+            @Added int format,
+            @Added long limit,
+            @Added String problem)
             implements OfPartner<CutPage> {}
 
     /** Asks how the other cluster stands. It is answered from format 7 on, unless that could not be followed. */

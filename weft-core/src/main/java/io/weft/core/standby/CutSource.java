@@ -1,9 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.standby.CutMessages.Standing;
-import io.weft.core.standby.CutMessages.AskStanding;
-import io.weft.core.root.PairFormat;
-import java.util.OptionalLong;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.history.Lineage;
@@ -11,6 +7,7 @@ import io.weft.core.history.Rollback;
 import io.weft.core.host.Host;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Mirror;
+import io.weft.core.root.PairFormat;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.standby.CutMessages.AskCut;
@@ -18,10 +15,12 @@ import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.AskParting;
 import io.weft.core.standby.CutMessages.AskRows;
+import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.Growth;
 import io.weft.core.standby.CutMessages.ReadCut;
 import io.weft.core.standby.CutMessages.Rows;
+import io.weft.core.standby.CutMessages.Standing;
 import io.weft.core.standby.CutMessages.Successor;
 import io.weft.core.standby.PairCommands.Confirm;
 import io.weft.core.view.ArchiveBounds;
@@ -47,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -136,7 +136,9 @@ final class CutSource {
         boolean isSilent = loop.nowNs() - heardNs > Times.REQUEST_NS && !isOnFirstCopy;
         return pair.partner()
                 .describe(
-                        confirmedNs.isPresent() ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - confirmedNs.getAsLong()) : -1,
+                        confirmedNs.isPresent()
+                                ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - confirmedNs.getAsLong())
+                                : -1,
                         isSilent ? "the standby does not ask for cuts" : problem);
     }
 

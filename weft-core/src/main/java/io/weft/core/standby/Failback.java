@@ -93,7 +93,8 @@ final class Failback {
                     "no standby of this cluster has been promoted: give --server the old primary's address");
         }
         long id = pair.partner().id();
-        CompletableFuture<FailbackPlan> outcome = ask(new AskParting(id, pair.mirror.format().known()))
+        CompletableFuture<FailbackPlan> outcome = ask(new AskParting(
+                        id, pair.mirror.format().known()))
                 .thenCompose(next -> leadership
                         .commit(new Supersede(id, next.addresses()))
                         .thenApply(done -> plan(next))

@@ -1,10 +1,5 @@
 package io.weft.core.standby;
 
-import org.jspecify.annotations.Nullable;
-import io.weft.core.standby.PairCommands.NoteSilence;
-import io.weft.core.standby.PairCommands.FreeSegments;
-import io.weft.protocol.wire.Added;
-import io.weft.core.retention.Trims;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -16,6 +11,7 @@ import io.weft.core.epochlog.Substitutes;
 import io.weft.core.history.Lineage;
 import io.weft.core.history.Rewinds;
 import io.weft.core.history.UnconfirmedLoss;
+import io.weft.core.retention.Trims;
 import io.weft.core.root.Mirror;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -28,8 +24,10 @@ import io.weft.core.standby.PairCommands.BeginFollowing;
 import io.weft.core.standby.PairCommands.Confirm;
 import io.weft.core.standby.PairCommands.EndPair;
 import io.weft.core.standby.PairCommands.ExpectSegments;
+import io.weft.core.standby.PairCommands.FreeSegments;
 import io.weft.core.standby.PairCommands.LoadCut;
 import io.weft.core.standby.PairCommands.NoteShared;
+import io.weft.core.standby.PairCommands.NoteSilence;
 import io.weft.core.standby.PairCommands.Rewind;
 import io.weft.core.standby.PairCommands.SegmentsArrived;
 import io.weft.core.topic.TopicRegistry;
@@ -43,11 +41,10 @@ import io.weft.core.view.UncheckedArchive;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.StandbyMessages.Detach;
 import io.weft.protocol.admin.StandbyMessages.Promote;
-import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
-import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.net.History;
 import io.weft.protocol.topic.Rebased;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Sized;
@@ -59,6 +56,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a cluster that is a standby or has one. spec/standby.pml models its roles.
@@ -123,12 +121,24 @@ final class Pair {
      * @param nextSegment it refers to no segment from this one on. It is 0 before format 7
      */
     @Sized
-    record Loaded(Cut.Mark mark, long askedMs, long primaryMs, Keeping keeping, @Added long nextSegment) {
+    record Loaded(
+            Cut.Mark mark,
+            long askedMs,
+            long primaryMs,
+            Keeping keeping,
+            @Added long nextSegment) {
         static final Loaded NOTHING = new Loaded(Cut.Mark.NONE, 0, 0, Keeping.NOTHING, 0);
     }
 
     @Sized
-    record SavedPair(Loaded loaded, long[] ahead, byte[] pieces, @Added long standbyHadMs, @Added long freedEnd, @Added long silentMs, @Added @Nullable Partner untold) {}
+    record SavedPair(
+            Loaded loaded,
+            long[] ahead,
+            byte[] pieces,
+            @Added long standbyHadMs,
+            @Added long freedEnd,
+            @Added long silentMs,
+            @Added @Nullable Partner untold) {}
 
     Pair(RootState root, Mirror mirror, MirroredSegments segments, EpochLog epochs, Trims trims) {
         this.trims = trims;
@@ -241,7 +251,17 @@ final class Pair {
     }
 
     void save(ByteBuf out) {
-        Wire.write(out, SavedPair.class, new SavedPair(loaded, ahead.toLongArray(), ByteBufUtil.getBytes(pieces), standbyHadMs, freedEnd, silentMs, untold));
+        Wire.write(
+                out,
+                SavedPair.class,
+                new SavedPair(
+                        loaded,
+                        ahead.toLongArray(),
+                        ByteBufUtil.getBytes(pieces),
+                        standbyHadMs,
+                        freedEnd,
+                        silentMs,
+                        untold));
     }
 
     void load(ByteBuf in) {

@@ -1,15 +1,15 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.wire.Since;
-import io.weft.protocol.wire.Added;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.MirroredSegments.Arrival;
 import io.weft.core.history.Lineage;
 import io.weft.core.root.Mirror;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
@@ -24,7 +24,12 @@ final class PairCommands {
      * @param hadMs unless it is 0, the standby has all that this cluster had at this time of day
      */
     @Tag(0x57DB0030)
-    record Confirm(Partner standby, long window, boolean handOver, @Added @Since(7) long limit, @Added @Since(7) long hadMs) implements Request<Done>, Upgrade.Format6 {}
+    record Confirm(
+            Partner standby,
+            long window,
+            boolean handOver,
+            @Added @Since(7) long limit,
+            @Added @Since(7) long hadMs) implements Request<Done>, Upgrade.Format6 {}
 
     /** The first command of a standby's history. {@code random} names the pair, and the standby's folders. */
     @Tag(0x57DB0031)

@@ -1,14 +1,14 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.OneCall;
 import io.weft.client.context.Binding;
 import io.weft.client.context.ClientContext;
 import io.weft.core.host.Steps;
 import io.weft.core.root.Leadership;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.PartnerLoop;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;

@@ -1,19 +1,17 @@
 package io.weft.core.standby;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.weft.core.standby.PairCommands.NoteSilence;
-import java.util.concurrent.TimeUnit;
 import io.weft.core.root.Leadership;
 import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.Standing;
 import io.weft.core.standby.PairCommands.EndPair;
+import io.weft.core.standby.PairCommands.NoteSilence;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +52,9 @@ final class PromotionProbe {
     @Nullable
     Failure objection() {
         if (latest == null) {
-            latest = link.askEach(new AskStanding()).thenCombine(pause(), (answers, done) -> answers).thenCompose(this::judge);
+            latest = link.askEach(new AskStanding())
+                    .thenCombine(pause(), (answers, done) -> answers)
+                    .thenCompose(this::judge);
             latest.whenComplete((isPromoted, thrown) -> leadership.loop().schedule(Times.IDLE_NS, () -> latest = null));
         }
         if (!latest.isDone() || latest.isCompletedExceptionally()) {
@@ -73,9 +73,11 @@ final class PromotionProbe {
     private CompletableFuture<Boolean> judge(List<Standing> answers) {
         long id = pair.partner().id();
         long silentMs = TimeUnit.NANOSECONDS.toMillis(Math.min(leadership.loop().nowNs() - cutNs, Times.REQUEST_NS));
-        return leadership.commit(answers.stream().anyMatch(this::hasDetached)
-                        ? new EndPair(id)
-                        : new NoteSilence(pair.loaded().mark(), silentMs))
+        return leadership
+                .commit(
+                        answers.stream().anyMatch(this::hasDetached)
+                                ? new EndPair(id)
+                                : new NoteSilence(pair.loaded().mark(), silentMs))
                 .thenApply(done -> answers.stream().anyMatch(other -> other.promotedFrom() == id));
     }
 

@@ -7,7 +7,6 @@ import io.weft.core.host.Steps;
 import io.weft.core.root.Leadership;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.standby.PairCommands.FreeSegments;
-import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,6 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.protocol.wire.Added;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.context.Cluster;
@@ -21,6 +20,7 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -87,7 +87,8 @@ public final class SegmentReceiver {
                 ? routes
                 : routes.onRequest(Rebuild.class, (Rebuild rebuild, Reply<Done> reply) -> {
                     if (receiver.isCurrent(rebuild.order, reply)) {
-                        repairer.rebuild(rebuild.order.segment, rebuild.isClosed, receiver.fetcherFor(rebuild.order), reply);
+                        repairer.rebuild(
+                                rebuild.order.segment, rebuild.isClosed, receiver.fetcherFor(rebuild.order), reply);
                     }
                 });
     }

@@ -1,12 +1,5 @@
 package io.weft.core.standby;
 
-import io.weft.core.host.Steps;
-import io.weft.protocol.wire.Tag;
-import io.weft.protocol.wire.Done;
-import io.weft.core.api.PendingChange;
-import io.weft.core.standby.CutMessages.AskStanding;
-import io.weft.core.retention.Trims;
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.catalog.Catalog;
@@ -16,6 +9,7 @@ import io.weft.core.context.ClusterSettings;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epochlog.EpochLog;
 import io.weft.core.host.Host;
+import io.weft.core.retention.Trims;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Mirror;
 import io.weft.core.root.Requests;
@@ -27,6 +21,7 @@ import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.AskParting;
 import io.weft.core.standby.CutMessages.AskRows;
+import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.CutPage;
 import io.weft.core.standby.CutMessages.OfPartner;
 import io.weft.core.standby.CutMessages.ReadCut;
@@ -50,6 +45,7 @@ import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The root's part for a cluster that is a standby or has one. It wires the {@link Pair} to the leader's work on either side. */
@@ -140,7 +136,8 @@ public final class Standby implements RootPart {
         requests.query(FailBack.class, ask -> Objects.requireNonNull(failback).onAsk(ask));
         requests.query(ReadCut.class, source::onRead);
         requests.query(
-                PlanPromotion.class, query -> pair.takeover.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
+                PlanPromotion.class,
+                query -> pair.takeover.plan(follower == null ? 0 : follower.reportedEnd(), describe()));
         requests.query(SwitchRoles.class, this::onSwitch);
         requests.routes().onRequest(AskCut.class, (AskCut ask, Reply<CutPage> reply) -> {
             if (leadership == null) {

@@ -1,8 +1,6 @@
 package io.weft.core.standby;
 
 import io.weft.core.root.Refusal;
-import io.weft.core.standby.CutMessages.Standing;
-import io.weft.core.view.Partner;
 import io.weft.protocol.admin.StandbyMessages.PromotionPlan;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
@@ -21,7 +19,8 @@ record Takeover(Pair pair) {
     /** It refuses unless this is a standby that can be promoted. */
     PromotionPlan plan(long reportedEnd, Pairing pairing) {
         requireStandby();
-        List<String> weaknesses = new ArrayList<>(pair.keeping().weakerThan(pair.loaded().keeping()));
+        List<String> weaknesses =
+                new ArrayList<>(pair.keeping().weakerThan(pair.loaded().keeping()));
         if (!pair.segments.hasCopyOfEach()) {
             weaknesses.add("some of the standby's segments have no copy on its running brokers");
         }

@@ -1,7 +1,7 @@
 package io.weft.kafka.common;
 
-import java.util.function.LongUnaryOperator;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.apache.kafka.common.protocol.Errors;
 
 /**

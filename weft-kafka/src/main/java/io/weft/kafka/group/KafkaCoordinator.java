@@ -3,7 +3,6 @@ package io.weft.kafka.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.weft.protocol.net.PrimaryNote;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Internals;
@@ -20,6 +19,7 @@ import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reserve;
 import io.weft.protocol.time.Times;
@@ -104,7 +104,9 @@ public final class KafkaCoordinator {
         memberIds.check(request.memberId(), Errors.INCONSISTENT_CLUSTER_ID);
         PrimaryNote primary = history.primary();
         if (primary != null) {
-            LOG.warn("A Kafka group was refused: {}", Pairing.refusal(primary.addresses()).message());
+            LOG.warn(
+                    "A Kafka group was refused: {}",
+                    Pairing.refusal(primary.addresses()).message());
             throw Errors.POLICY_VIOLATION.exception();
         }
         int sessionMs = request.sessionTimeoutMs();
@@ -404,7 +406,10 @@ public final class KafkaCoordinator {
         for (Map.Entry<String, ClassicGroup> entry : List.copyOf(groups.entrySet())) {
             ClassicGroup group = entry.getValue();
             boolean idle = group.isEmpty() && loop.nowNs() - group.usedNs() > IDLE_NS;
-            if (group.isDeposed() || idle || history.primary() != null || (moved && !listeners.coordinates(entry.getKey()))) {
+            if (group.isDeposed()
+                    || idle
+                    || history.primary() != null
+                    || (moved && !listeners.coordinates(entry.getKey()))) {
                 groups.remove(entry.getKey());
                 group.depose();
             } else {

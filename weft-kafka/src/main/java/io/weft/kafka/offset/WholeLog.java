@@ -46,7 +46,8 @@ final class WholeLog {
         return askBounds.get().thenCompose(bounds -> {
             boolean endsInRecord = seesAll && !epochs.beganAt(bounds.end());
             if (endsInRecord && timeMs.isEmpty()) {
-                return completedFuture(PartitionExtent.byPosition(null, bounds, 0, epochs.backOverHoles().applyAsLong(bounds.start()), bounds.end()));
+                return completedFuture(PartitionExtent.byPosition(
+                        null, bounds, 0, epochs.backOverHoles().applyAsLong(bounds.start()), bounds.end()));
             }
             return refreshTopics.get().thenCompose(fresh -> {
                 List<Topic> seen = topics.all().stream()
@@ -77,7 +78,8 @@ final class WholeLog {
         return seen.stream().map(topic -> new Question(topic.name(), lookups)).toList();
     }
 
-    private static PartitionExtent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll, LeaderEpochs epochs) {
+    private static PartitionExtent joined(
+            List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll, LeaderEpochs epochs) {
         long start = answers.stream().mapToLong(Answer::start).reduce(bounds.start(), Math::max);
         long earliest = seesAll ? epochs.backOverHoles().applyAsLong(start) : 0;
         long latest = 0;

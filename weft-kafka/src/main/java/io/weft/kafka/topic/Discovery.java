@@ -2,9 +2,6 @@ package io.weft.kafka.topic;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.weft.protocol.net.HistoryGate;
-import io.weft.protocol.net.PrimaryNote;
-import io.weft.protocol.front.Pairing;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
@@ -12,6 +9,9 @@ import io.weft.kafka.common.Operations;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.front.Pairing;
+import io.weft.protocol.net.HistoryGate;
+import io.weft.protocol.net.PrimaryNote;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.Topic;
@@ -55,7 +55,12 @@ public final class Discovery {
     private final HistoryGate history;
 
     public Discovery(
-            String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids, HistoryGate history) {
+            String clusterId,
+            Supplier<LeaderEpochs> epochs,
+            Listeners listeners,
+            TopicTable table,
+            TopicIds ids,
+            HistoryGate history) {
         this.history = history;
         this.epochs = epochs;
         this.clusterId = clusterId;
@@ -136,7 +141,8 @@ public final class Discovery {
             Verdicts.claim(caller.principal(), id, ProducerMessages.NO_PRODUCER, -1);
             PrimaryNote primary = history.primary();
             if (primary != null) {
-                throw Errors.POLICY_VIOLATION.exception(Pairing.refusal(primary.addresses()).message());
+                throw Errors.POLICY_VIOLATION.exception(
+                        Pairing.refusal(primary.addresses()).message());
             }
         } catch (ApiException e) {
             throw caller.software() == Software.PERHAPS_LIBRDKAFKA

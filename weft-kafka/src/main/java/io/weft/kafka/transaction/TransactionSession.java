@@ -2,7 +2,6 @@ package io.weft.kafka.transaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.protocol.front.Pairing;
 import io.weft.client.Gateway;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
@@ -12,6 +11,7 @@ import io.weft.kafka.common.Verdicts;
 import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.TransactionalOffsets;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.transaction.ProducerMessages.CheckProducer;

@@ -19,8 +19,9 @@ public record Pairing(Role role, List<String> partner, long switches, long behin
     public static final String AWAITS_PRIMARY = "its primary, as a new standby: ";
 
     /** What a promoted cluster is told by an old primary that has left the pair in its own way. */
-    public static final String BOTH_ORDER = "the other cluster takes publishes too, since it has been promoted, detached or restored:"
-            + " stop one of the two";
+    public static final String BOTH_ORDER =
+            "the other cluster takes publishes too, since it has been promoted, detached or restored:"
+                    + " stop one of the two";
 
     private static final String REFUSAL = "this cluster only serves readers: ";
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.Node;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
+import io.weft.core.Node;
 import io.weft.core.history.Lineage;
 import io.weft.core.history.Lineage.Ancestor;
 import io.weft.kafka.common.Budget;
@@ -126,7 +126,8 @@ public final class SimFetching {
                 ? LeaderEpochs.NONE
                 : new LeaderEpochs(
                         lineage.number(),
-                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)), node.holes()::backFrom);
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)),
+                        node.holes()::backFrom);
     }
 
     /** For a log in which a recovery may have left gaps, which are passed with empty batches. */

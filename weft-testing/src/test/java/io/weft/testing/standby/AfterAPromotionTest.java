@@ -1,36 +1,24 @@
 package io.weft.testing.standby;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Admin;
-import io.weft.client.Publisher;
-import io.weft.client.Weft;
-import io.weft.core.view.Upgrade;
-import io.weft.protocol.front.Pairing;
-import io.weft.protocol.front.Pairing.Role;
-import io.weft.protocol.front.Status;
-import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FrameType;
-import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.kafka.SimFetching;
-import io.weft.testing.sim.SimMachine;
 import io.weft.client.Groups;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
+import io.weft.client.Publisher;
 import io.weft.client.Reader;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
+import io.weft.client.Weft;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimFetching;
+import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A promotion's hole is no message, and what had expired does not come back. */
@@ -94,7 +82,10 @@ class AfterAPromotionTest {
     }
 
     private SortedMap<Long, String> keptOf(SimCluster cluster, String topic) {
-        return sites.readTo(6, cluster.await(sites.client(cluster).reader().topics(topic).fromStart().openAsync()));
+        return sites.readTo(
+                6,
+                cluster.await(
+                        sites.client(cluster).reader().topics(topic).fromStart().openAsync()));
     }
 
     private Lag lagOf(SimCluster cluster, String group) {
@@ -104,7 +95,10 @@ class AfterAPromotionTest {
     }
 
     private static SimFetching.Fetched fetchFrom(SimCluster cluster, long offset) {
-        return cluster.await(new SimFetching(cluster, 1).expectGaps().connect().fetch(Map.of(WHOLE_LOG, offset), 64 << 10, 500))
+        return cluster.await(new SimFetching(cluster, 1)
+                        .expectGaps()
+                        .connect()
+                        .fetch(Map.of(WHOLE_LOG, offset), 64 << 10, 500))
                 .get(0);
     }
 }

@@ -3,29 +3,15 @@ package io.weft.testing.standby;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Admin;
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.front.Pairing;
-import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.front.Status;
-import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FrameType;
-import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
-import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What bounds a promotion's loss, and what reports it, outlasts switches, restarts and elections. */
 class BoundedLossTest {
@@ -78,7 +64,8 @@ class BoundedLossTest {
         sites.world.run(ofSeconds(45));
         sites.east.stop(sites.east.status().rootLeader());
 
-        Pairing now = sites.east.awaitStatus("it has a leader", Status.Report::ready).pairing();
+        Pairing now =
+                sites.east.awaitStatus("it has a leader", Status.Report::ready).pairing();
         assertThat(now.behindMs()).isBetween(45_000L, 55_000L);
         assertThat(now.problem()).contains("does not ask");
     }

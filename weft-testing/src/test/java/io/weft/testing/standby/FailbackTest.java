@@ -198,6 +198,7 @@ class FailbackTest {
         Publisher publisher = east.await(sites.client(east).publisher().openAsync());
         sites.publish(publisher, "orders", 0, 5);
         part();
+        west.await(sites.client(west).admin().standby().detach());
         SimCluster third = west.standby("x", 1).start();
         // This ends the connection on which the news of the promotion waits for the link.
         west.machines().forEach(SimMachine::cutPower);

@@ -5,26 +5,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
-import io.weft.protocol.front.Status;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A takeover carries out nothing that was called off, and gives no position twice. */
@@ -62,7 +52,8 @@ class GuardedTakeoverTest {
             sites.publish(publisher, "orders", 10 * i, 10);
         }
         sites.world.run(ofSeconds(2));
-        sites.dropIf(frame -> frame.type() == FrameType.FETCH && sites.east.machines().contains(frame.from()));
+        sites.dropIf(frame ->
+                frame.type() == FrameType.FETCH && sites.east.machines().contains(frame.from()));
         CompletableFuture<Long> trim = sites.east.client("admin").admin().trim(2_002);
         sites.world.run(ofSeconds(3));
         sites.awaitCaughtUp(sites.west);
@@ -77,7 +68,9 @@ class GuardedTakeoverTest {
         sites.setOneWayDelay(ofMillis(200));
         sites.separate();
         sites.west.machines().forEach(SimMachine::resume);
-        sites.west.awaitStatus("it has tried", report -> report.ready() && !report.pairing().problem().isEmpty());
+        sites.west.awaitStatus(
+                "it has tried",
+                report -> report.ready() && !report.pairing().problem().isEmpty());
         sites.world.network().heal();
 
         assertThatThrownBy(() -> sites.promote(sites.west)).hasMessageContaining("has been detached");
@@ -128,7 +121,8 @@ class GuardedTakeoverTest {
             assertThatThrownBy(() -> sites.promote(sites.east)).hasMessageContaining("weft admin failback");
         } else {
             sites.promote(sites.east);
-            assertThat(sites.publish(sites.publisher(sites.east), "orders", 0, 1)).isGreaterThan(first + (1L << 40));
+            assertThat(sites.publish(sites.publisher(sites.east), "orders", 0, 1))
+                    .isGreaterThan(first + (1L << 40));
         }
     }
 
@@ -141,13 +135,13 @@ class GuardedTakeoverTest {
         uneven.east.machines().forEach(SimMachine::cutPower);
 
         assertThat(uneven.readAll(uneven.west)).hasSize(40);
-        assertThat(uneven.publish(uneven.publisher(uneven.west), "orders", 0, 1)).isEqualTo(40);
+        assertThat(uneven.publish(uneven.publisher(uneven.west), "orders", 0, 1))
+                .isEqualTo(40);
     }
 
     @Test
     void noSwitchHappensWhileTheOnlyCopiesAreDownAndBothSidesSayWhy() {
         Sites uneven = withABrokerDown();
-        uneven.world.run(ofSeconds(5));
 
         assertThatThrownBy(() -> uneven.switchTo(uneven.west)).hasMessageContaining("no copy on its running brokers");
         assertThat(uneven.east.status().pairing().problem()).contains("no copy on its running brokers");
@@ -162,8 +156,11 @@ class GuardedTakeoverTest {
         for (int i = 0; i < 40; i++) {
             uneven.east.await(publisher.publish("orders", new byte[60 << 10]));
         }
-        uneven.awaitCaughtUp(uneven.west);
+        // Open segments would simply be copied again.
+        uneven.world.run(ofSeconds(10));
         uneven.west.machine(2).kill();
+        uneven.world.run(ofSeconds(5));
+        assertThat(uneven.west.status().underReplicatedSegments()).isPositive();
         return uneven;
     }
 }

@@ -1,31 +1,19 @@
 package io.weft.testing.standby;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Admin;
-import io.weft.client.Publisher;
-import io.weft.client.Weft;
 import io.weft.core.view.Upgrade;
-import io.weft.protocol.front.Pairing;
-import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pair keeps one format, whichever side is upgraded first. The east has the disks of release 0.6. */
@@ -65,7 +53,8 @@ class PairUpgradeTest {
     }
 
     private static Sites ofRelease6() throws IOException {
-        Sites sites = new Sites(StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0beb6ea7.zip"))), 1);
+        Sites sites =
+                new Sites(StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0beb6ea7.zip"))), 1);
         List.of(sites.east, sites.west).forEach(site -> site.machines().forEach(machine -> machine.speakRelease(6)));
         sites.east.ids().forEach(sites.east::start);
         sites.east.awaitHealthy();

@@ -1,12 +1,11 @@
 package io.weft.testing.standby;
 
-import static java.time.Duration.ofSeconds;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.front.Pairing;
 import io.weft.client.Internals;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
@@ -15,6 +14,7 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.StandbyAdmin;
 import io.weft.client.Weft;
 import io.weft.core.standby.CutWatch;
+import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;

@@ -3,29 +3,15 @@ package io.weft.testing.standby;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
-import io.weft.core.view.Upgrade;
-import io.weft.protocol.front.Pairing;
-import io.weft.protocol.front.Pairing.Role;
-import io.weft.protocol.front.Status;
-import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby with its primary's disks, which are over half full, comes back after the log has turned over. */
 class StandbyRoomTest {
@@ -33,8 +19,12 @@ class StandbyRoomTest {
     private static final int TURN = 600;
     private static final long DISK_BYTES = 200 << 20;
 
-    private final Sites sites =
-            new Sites(new SimCluster(1, 1).set("retention.bytes", "96MiB").set("segment.bytes", "1MiB").set("disk.reserved.bytes", "16MiB"), 1);
+    private final Sites sites = new Sites(
+            new SimCluster(1, 1)
+                    .set("retention.bytes", "96MiB")
+                    .set("segment.bytes", "1MiB")
+                    .set("disk.reserved.bytes", "16MiB"),
+            1);
 
     @Test
     void itCatchesUp() {
@@ -80,8 +70,12 @@ class StandbyRoomTest {
 
     @Test
     void itKeepsTheOnlyCopiesThatItHasOfATopicWhichOutlivesTheLogAndBothSidesSaySo() {
-        sites.start().east.await(
-                sites.client(sites.east).admin().topics().create("kept", 1, Map.of("retention.time", "unlimited")));
+        sites.start()
+                .east
+                .await(sites.client(sites.east)
+                        .admin()
+                        .topics()
+                        .create("kept", 1, Map.of("retention.time", "unlimited")));
         turnOver(DISK_BYTES);
 
         sites.east.awaitStatus(
