@@ -62,6 +62,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | Creating topics on full disks stopped the root |
 | [txn-commits-on-full-disks-stop-the-root](txn-commits-on-full-disks-stop-the-root.md) | Large commits on full disks stopped the root |
 | [txn-commit-acknowledged-on-one-copy](txn-commit-acknowledged-on-one-copy.md) | A commit was acknowledged although its messages had lost a copy |
 | [record-fenced-commit-is-unknown-at-once](record-fenced-commit-is-unknown-at-once.md) | A replaced worker's commit ended unknown at once |

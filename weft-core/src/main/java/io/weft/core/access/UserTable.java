@@ -1,5 +1,6 @@
 package io.weft.core.access;
 
+import io.weft.core.root.Growth;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
@@ -97,6 +98,11 @@ public final class UserTable implements RootPart {
     /** Each change of a user takes effect in its own entry. */
     @Override
     public void onWentBack(WayBack way) {}
+
+    @Override
+    public Growth growthBy(Request<?> command) {
+        return command instanceof AddUser ? Growth.ADDS : Growth.NONE;
+    }
 
     @Override
     public void save(ByteBuf out) {

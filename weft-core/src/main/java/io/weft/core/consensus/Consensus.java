@@ -40,6 +40,9 @@ public interface Consensus {
     /** {@code onDone} gets true once the state here holds all that was committed before this call. Calls are batched. */
     void barrier(Consumer<Boolean> onDone);
 
+    /** How much more this voter's log can take, if its disk lets it grow no further. Otherwise {@link Long#MAX_VALUE}. */
+    long roomBytes();
+
     List<Voter> voters();
 
     /** On the leader: whether that voter is this one, or has just answered it as a follower. */

@@ -124,6 +124,7 @@ final class LogFile {
             imageEnd = end;
             fillBytes = 0;
             size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
+            isCramped = size - end < LEAST_HEADROOM_BYTES;
             file.sync();
             blocks = folder.openBlocks(SPARE);
         } catch (NoRoomException e) {
@@ -247,8 +248,17 @@ final class LogFile {
         return true;
     }
 
+    /** Whether it could not grow as far as it should, when it last tried. */
+    boolean isCramped() {
+        return isCramped;
+    }
+
+    long roomBytes() {
+        return size - end;
+    }
+
     boolean lacksHeadroom() {
-        return size - end < HEADROOM_BYTES;
+        return roomBytes() < HEADROOM_BYTES;
     }
 
     /** Appends may go on meanwhile. */

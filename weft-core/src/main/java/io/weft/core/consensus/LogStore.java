@@ -89,6 +89,18 @@ final class LogStore {
         return !rewriting && current != null && (current == unfit || current.isSpent());
     }
 
+    /** See {@link Consensus#roomBytes}. Files grow after writes, and whoever is refused makes none, so asking has them grow too. */
+    long roomBytes() {
+        if (current == null || !current.isCramped()) {
+            return Long.MAX_VALUE;
+        }
+        long bytes = current.roomBytes();
+        if (writing == null) {
+            growFiles();
+        }
+        return bytes;
+    }
+
     void read(Consumer<LogFile.Found> onFound) {
         run(() -> LogFile.read(folder(), cluster), found -> {
             if (current == null) {

@@ -278,6 +278,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public long roomBytes() {
+        return context.store().roomBytes();
+    }
+
+    @Override
     public List<Voter> voters() {
         return voters;
     }

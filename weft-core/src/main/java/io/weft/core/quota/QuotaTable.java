@@ -1,5 +1,6 @@
 package io.weft.core.quota;
 
+import io.weft.core.root.Growth;
 import static io.weft.protocol.admin.QuotaMessages.EVERY_USER;
 
 import io.netty.buffer.ByteBuf;
@@ -94,6 +95,11 @@ public final class QuotaTable implements RootPart, OwnerLimit {
     /** Each change of a quota takes effect in its own entry. */
     @Override
     public void onWentBack(WayBack way) {}
+
+    @Override
+    public Growth growthBy(Request<?> command) {
+        return command instanceof SetQuota ? Growth.ADDS : Growth.NONE;
+    }
 
     @Override
     public void save(ByteBuf out) {

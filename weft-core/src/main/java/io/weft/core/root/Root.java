@@ -189,6 +189,7 @@ public final class Root implements Requests, LocalRoot {
             machine.save(Unpooled.buffer());
             machine.blocks();
             Consensus consensus = open.apply(machine);
+            machine.setRoom(consensus::roomBytes);
             route(consensus);
             consensus.onChange(() -> onConsensusChange(consensus));
             onConsensusChange(consensus);

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Consensus;
@@ -62,6 +63,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private Observer observer = (entryId, results, changed) -> {};
     private Runnable inspection = () -> {};
     private Supplier<@Nullable RootMachine> blanks = () -> null;
+    private LongSupplier roomBytes = () -> Long.MAX_VALUE;
     private ClusterView view = ClusterView.EMPTY;
     private Partner partner = Partner.in(view);
     private long nextEpoch;
@@ -112,6 +114,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         if (isBarred(Wire.tag(command.getClass()))) {
             return Partner.refusalIn(view);
         }
+        long room = roomBytes.getAsLong();
+        if (parts.stream().anyMatch(part -> part.growthBy(command).neededBytes > room)) {
+            return Growth.REFUSAL;
+        }
         return view.hasFormat(Upgrade.formatOf(command)) ? refusal(part -> part.admit(command)) : Upgrade.UNFINISHED;
     }
 
@@ -147,6 +153,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     void inspect(Runnable newInspection) {
         inspection = newInspection;
+    }
+
+    void setRoom(LongSupplier bytes) {
+        roomBytes = bytes;
     }
 
     void setBlanks(Supplier<@Nullable RootMachine> newBlanks) {

@@ -55,6 +55,11 @@ public interface RootPart {
         return null;
     }
 
+    /** On the leader, which refuses a command that could outgrow the voters' files. A part answers for its own commands. */
+    default Growth growthBy(Request<?> command) {
+        return Growth.NONE;
+    }
+
     /** Runs once for each slice, never for a repeat. */
     default void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {}
 

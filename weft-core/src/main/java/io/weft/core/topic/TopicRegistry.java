@@ -1,5 +1,6 @@
 package io.weft.core.topic;
 
+import io.weft.core.root.Growth;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -289,6 +290,11 @@ public final class TopicRegistry implements RootPart {
             return null;
         }
         return store == null ? NOT_ADOPTED : awaitedSettings.get();
+    }
+
+    @Override
+    public Growth growthBy(Request<?> command) {
+        return store == null ? Growth.NONE : TopicGrowth.of(command, store);
     }
 
     /**

@@ -1,5 +1,10 @@
 package io.weft.testing.store;
 
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.topic.TopicChange;
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import io.weft.client.TopicAdmin;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofSeconds;
@@ -145,6 +150,32 @@ class FullDisksTest {
         restartReadAndTrim(cluster);
     }
 
+    /** Each round has about 250 KiB, and all together are several times what the voters own. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noChangesOfTopicsOutgrowTheRootsFiles(boolean creates) {
+        SimCluster cluster = written(new SimCluster(1, 1).set("disk.reserved.bytes", "256KiB").set("topics.max", "100000"));
+        TopicAdmin topics = cluster.client("operator").admin().topics();
+        IntFunction<Stream<String>> names =
+                round -> IntStream.range(0, 1000).mapToObj(i -> round + "-" + i + "x".repeat(creates ? 230 : 1));
+        IntFunction<CompletableFuture<?>> create = round -> topics.change(
+                names.apply(round).<TopicChange>map(name -> new TopicChange.Create(name, 1, List.of())).toList(), false);
+        List<SettingText> settings = Stream.of("segment.ms", "segment.bytes", "segment.index.bytes", "segment.jitter.ms", "index.interval.bytes", "file.delete.delay.ms", "flush.messages", "flush.ms")
+                .map(name -> new SettingText("kafka." + name, "1073741824"))
+                .toList();
+        IntFunction<CompletableFuture<?>> configure = round -> topics.change(
+                names.apply(round).<TopicChange>map(name -> new TopicChange.Configure(name, settings, false)).toList(), false);
+        IntStream.range(0, creates ? 0 : 40).forEach(round -> cluster.await(create.apply(round)));
+        cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
+
+        Repeater changes = new Repeater(cluster, 1, (caller, round) -> (creates ? create : configure).apply(round));
+        changes.awaitEnd();
+        changes.stopped = true;
+
+        assertThat(changes.failure).contains("nothing more can be added");
+        restartReadAndTrim(cluster);
+    }
+
     /** The brokers have room, and so nothing tells the shards to hold back. */
     @Test
     void votersWithFullDisksGoOnWithinTheirFiles() {
@@ -172,6 +203,7 @@ class FullDisksTest {
         private final BiFunction<Integer, Integer, CompletableFuture<?>> call;
         int done;
         String failure = "";
+        boolean stopped;
 
         Repeater(SimCluster cluster, int callers, BiFunction<Integer, Integer, CompletableFuture<?>> call) {
             this.cluster = cluster;
@@ -184,6 +216,9 @@ class FullDisksTest {
         }
 
         private void repeat(int caller) {
+            if (stopped) {
+                return;
+            }
             call.apply(caller, done).whenComplete((result, thrown) -> {
                 done += thrown == null ? 1 : 0;
                 failure = thrown == null ? failure : thrown.toString();
