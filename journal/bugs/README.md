@@ -62,6 +62,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |
+| [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |
+| [kafka-closed-producers-use-up-transactions-memory](kafka-closed-producers-use-up-transactions-memory.md) | Finished jobs with transactional ids of their own locked new producers out |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | Creating topics on full disks stopped the root |
 | [txn-commits-on-full-disks-stop-the-root](txn-commits-on-full-disks-stop-the-root.md) | Large commits on full disks stopped the root |
 | [txn-commit-acknowledged-on-one-copy](txn-commit-acknowledged-on-one-copy.md) | A commit was acknowledged although its messages had lost a copy |

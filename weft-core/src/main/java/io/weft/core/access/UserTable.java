@@ -1,9 +1,9 @@
 package io.weft.core.access;
 
-import io.weft.core.root.Growth;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
+import io.weft.core.root.Growth;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;

@@ -1,6 +1,5 @@
 package io.weft.core.quota;
 
-import io.weft.core.root.Growth;
 import static io.weft.protocol.admin.QuotaMessages.EVERY_USER;
 
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,7 @@ import io.weft.core.host.Setting;
 import io.weft.core.quota.ShareMessages.AskShares;
 import io.weft.core.quota.ShareMessages.QuotasChanged;
 import io.weft.core.quota.ShareMessages.Shares;
+import io.weft.core.root.Growth;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;

@@ -33,6 +33,7 @@ final class Bucket {
     private static final int HAS_CHARGES = 4;
     private static final int HAS_IDLE_MARKS = 8;
     private static final int HAS_TRANSACTORS = 16;
+    private static final int HAS_OVERRULED = 32;
 
     final int number;
     final Notes notes = new Notes();
@@ -262,7 +263,8 @@ final class Bucket {
                 | (leases.isEmpty() ? 0 : HAS_LEASES)
                 | (chargesBySlot.isEmpty() ? 0 : HAS_CHARGES)
                 | (idleMarks.isEmpty() ? 0 : HAS_IDLE_MARKS)
-                | (transactors.isEmpty() ? 0 : HAS_TRANSACTORS));
+                | (transactors.isEmpty() ? 0 : HAS_TRANSACTORS)
+                | (transactors.overruled.hasEpochs() ? HAS_OVERRULED : 0));
         if (!leases.isEmpty()) {
             leases.save(out);
         }
@@ -275,6 +277,9 @@ final class Bucket {
         }
         if (!transactors.isEmpty()) {
             transactors.save(out);
+        }
+        if (transactors.overruled.hasEpochs()) {
+            transactors.overruled.saveEpochs(out);
         }
         if (tenantState != null) {
             tenantState.save(out);
@@ -300,6 +305,9 @@ final class Bucket {
         }
         if ((parts & HAS_TRANSACTORS) != 0) {
             transactors.load(in);
+        }
+        if ((parts & HAS_OVERRULED) != 0) {
+            transactors.overruled.loadEpochs(in);
         }
         if ((parts & HAS_TENANT) != 0) {
             tenantState().load(in);

@@ -36,8 +36,10 @@ final class KafkaProducer {
     boolean begun;
     long aborts;
 
-    /** Whether the cluster has aborted a transaction of this producer id, in any epoch. Its commit may yet be asked for. */
-    boolean overruled;
+    /** The last epoch of this producer id in which the cluster aborted a transaction, whose commit may yet be asked for, or -1. */
+    int overruledIn = -1;
+
+    final ParkedStreams parked = new ParkedStreams();
 
     final LateOffsets offsets = new LateOffsets();
 
@@ -49,8 +51,8 @@ final class KafkaProducer {
     /** Soft state: when this owner last aborted a transaction at the producer's request, if it has. */
     long abortedNs = Long.MIN_VALUE;
 
-    private final Map<String, Stream> byPartition = new LinkedHashMap<>(0);
-    private final Int2ObjectMap<Stream> bySlot = new Int2ObjectOpenHashMap<>(0);
+    private Map<String, Stream> byPartition = new LinkedHashMap<>(0);
+    private Int2ObjectMap<Stream> bySlot = new Int2ObjectOpenHashMap<>(0);
     private int streamBytes;
 
     static final class Stream {
@@ -103,6 +105,7 @@ final class KafkaProducer {
             boolean idleSinceAbort,
             @Added @Nullable Unproven unproven) {}
 
+    /** @param soundFrom the epoch after the last that was overruled. Release 0.6 did not say */
     @Sized
     record Saved(
             List<SavedStream> streams,
@@ -111,7 +114,9 @@ final class KafkaProducer {
             boolean begun,
             long aborts,
             boolean overruled,
-            @Added long unprovenOffsets) {}
+            @Added long unprovenOffsets,
+            @Added int soundFrom,
+            @Added List<ParkedStreams.OfTopic> parked) {}
 
     KafkaProducer(TransactorChange.ProducerEpoch named) {
         this.named = named;
@@ -122,7 +127,7 @@ final class KafkaProducer {
     }
 
     int memoryBytes() {
-        return streamBytes + tickets.size() * Transactor.BATCH_BYTES;
+        return streamBytes + parked.memoryBytes() + tickets.size() * Transactor.BATCH_BYTES;
     }
 
     Collection<Stream> streams() {
@@ -144,6 +149,7 @@ final class KafkaProducer {
         Stream stream = byPartition.get(partition);
         if (stream == null) {
             stream = new Stream(partition);
+            stream.idleSinceAbort = parked.isIdleSinceAbort(partition);
             byPartition.put(partition, stream);
             bySlot.put(Buckets.slot(identity), stream);
             streamBytes += streamBytes(partition);
@@ -151,6 +157,14 @@ final class KafkaProducer {
         stream.identity = identity;
         stream.before = before;
         return stream;
+    }
+
+    /** Their rows must still exist. */
+    void parkStreams(Publishers rows) {
+        parked.add(streams(), rows);
+        byPartition = new LinkedHashMap<>(0);
+        bySlot = new Int2ObjectOpenHashMap<>(0);
+        streamBytes = 0;
     }
 
     Saved save() {
@@ -165,7 +179,15 @@ final class KafkaProducer {
                         each.unproven))
                 .toList();
         return new Saved(
-                streams, List.copyOf(groups), tickets.toLongArray(), begun, aborts, overruled, offsets.unproven);
+                streams,
+                List.copyOf(groups),
+                tickets.toLongArray(),
+                begun,
+                aborts,
+                overruledIn >= 0,
+                offsets.unproven,
+                overruledIn + 1,
+                parked.all());
     }
 
     void load(Saved saved) {
@@ -180,7 +202,9 @@ final class KafkaProducer {
         LongStream.of(saved.tickets).forEach(tickets::add);
         begun = saved.begun;
         aborts = saved.aborts;
-        overruled = saved.overruled;
         offsets.unproven = saved.unprovenOffsets;
+        int lastKnown = saved.soundFrom > 0 ? saved.soundFrom - 1 : named.epoch();
+        overruledIn = saved.overruled ? lastKnown : -1;
+        saved.parked.forEach(parked::put);
     }
 }

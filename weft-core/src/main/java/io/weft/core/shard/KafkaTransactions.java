@@ -85,7 +85,7 @@ final class KafkaTransactions {
         if (earlier == null) {
             if (isRunning && claim.producerId() < firstId) {
                 answer(reply, ProducerState.of(Verdict.FENCED));
-            } else if (transactions.makeRoomForTransactor(bucket, request.user())) {
+            } else if (transactions.room.makeForTransactor(bucket, request.user())) {
                 open(bucket, null, request, reply);
             } else {
                 slices.refuse(reply, Transactions.NO_ROOM);
@@ -136,6 +136,10 @@ final class KafkaTransactions {
 
     void openStream(OpenStream request, Reply<ProducerState> reply) {
         withUsable(request, reply, (transactor, producer) -> {
+            if (!unpark(transactor, request.partition())) {
+                abort(transactor, AbortCause.NO_MEMORY, reply);
+                return;
+            }
             KafkaProducer.Stream stream = producer.stream(request.partition());
             Opener opener = cluster.view().hasFormat(7) ? request.opener() : null;
             LateBatches.Finding finding = late.judge(transactor, request, opener);
@@ -197,12 +201,14 @@ final class KafkaTransactions {
     }
 
     void end(EndProducerTransaction request, Reply<ProducerState> reply) {
-        TransactorTable table = buckets.get(request.bucket()).transactors;
-        Transactor transactor = table.named(request.claim().name());
+        Transactor transactor =
+                buckets.get(request.bucket()).transactors.named(request.claim().name());
         Verdict verdict = judge(transactor, request.claim());
         if (transactor == null || verdict != Verdict.DONE) {
-            boolean granted = verdict == Verdict.UNKNOWN && request.commit() && wasNeverOverruled(request);
-            answer(reply, ProducerState.of(granted ? Verdict.DONE : verdict));
+            answer(
+                    reply,
+                    ProducerState.of(
+                            verdict == Verdict.UNKNOWN && request.commit() ? judgeForgotten(request) : verdict));
             return;
         }
         if (!transactor.open && transactor.aborted == null && !transactor.requireProducer().begun && !request.begun()) {
@@ -296,22 +302,26 @@ final class KafkaTransactions {
         return named.epoch() == claim.epoch() ? Verdict.DONE : Verdict.FENCED;
     }
 
-    /**
-     * For a producer id of this history's range that its name no longer has. Flink repeats commits from its checkpoints, however old. If
-     * the bucket issued the id and aborted nothing of it unasked, then every commit that can be asked for was made.
-     */
-    private boolean wasNeverOverruled(EndProducerTransaction request) {
+    /** For the commit of a producer id of this history's range that its name no longer has. */
+    private Verdict judgeForgotten(EndProducerTransaction request) {
         long id = request.claim().producerId();
-        return Buckets.ofPublisher(id) == request.bucket()
-                && buckets.publishers.hasIssued(id)
-                && id > buckets.get(request.bucket()).transactors.lastOverruledId();
+        return Buckets.ofPublisher(id) == request.bucket() && buckets.publishers.hasIssued(id)
+                ? buckets.get(request.bucket())
+                        .transactors
+                        .overruled
+                        .judgeCommit(id, request.claim().epoch())
+                : Verdict.UNKNOWN;
     }
 
     /** A partition that has no stream yet gets one, so that its memory is counted. Without room it is left out. */
     private void noteAdded(Transactor transactor, String partition) {
         KafkaProducer.Stream stream = transactor.requireProducer().stream(partition);
         if (stream == null && !slices.isShortOfSpace() && hasRoomForStream(transactor, partition)) {
-            stream = journal.openStream(transactor, partition, 0, null);
+            stream = journal.openStream(
+                    transactor,
+                    partition,
+                    Math.max(0, transactor.requireProducer().parked.sequence(partition)),
+                    null);
         }
         if (stream != null) {
             stream.addedIn = transactor.number;
@@ -329,8 +339,23 @@ final class KafkaTransactions {
     }
 
     private boolean hasRoomForStream(Transactor transactor, String partition) {
-        return buckets.get(transactor.id().bucket()).transactors.streams() < MAX_STREAMS_IN_BUCKET
-                && journal.hasRoomForStream(transactor, partition);
+        TransactorTable table = buckets.get(transactor.id().bucket()).transactors;
+        return transactions.room.parkStreamsUntil(
+                () -> table.streams() < MAX_STREAMS_IN_BUCKET && journal.hasRoomForStream(transactor, partition),
+                transactor);
+    }
+
+    /** Opens a stream again as it was, if it is parked. Returns false if there is no room for that. */
+    private boolean unpark(Transactor transactor, String partition) {
+        KafkaProducer producer = transactor.requireProducer();
+        long sequence = producer.parked.sequence(partition);
+        if (sequence == ParkedStreams.NONE || producer.stream(partition) != null) {
+            return true;
+        } else if (!hasRoomForStream(transactor, partition)) {
+            return false;
+        }
+        journal.openStream(transactor, partition, sequence, null);
+        return true;
     }
 
     private void withUsable(

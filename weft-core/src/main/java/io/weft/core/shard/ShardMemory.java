@@ -32,6 +32,9 @@ final class ShardMemory {
     /** It is small, since a node that takes over has what several others have lent. */
     private static final int LENT_PART = 8;
 
+    /** Batches are counted with room to grow, which covers the excess. */
+    private static final int WITH_NEW_TRANSACTORS_PERCENT = 112;
+
     private final SequencerContext context;
     private final BucketRange buckets;
     private final MemoryShare publishers;
@@ -92,10 +95,24 @@ final class ShardMemory {
         return fits(groups, new Reserve.Claim(user != 0, owned, bytes), inShard, countedGroupBytes, percent);
     }
 
-    /** The same for a user who has {@code owned} bytes. New transactors get only half, so that those which exist can stage batches. */
-    boolean hasRoomForTransactions(int bytes, long user, long owned, boolean isNew) {
-        Reserve.Claim claim = new Reserve.Claim(user != 0, owned, bytes);
-        return fits(transactions, claim, transactionBytes, countedTransactionBytes, isNew ? 50 : 100);
+    /** The same for a user who has {@code owned} bytes. */
+    boolean hasRoomForTransactions(int bytes, long user, long owned) {
+        return fits(
+                transactions,
+                new Reserve.Claim(user != 0, owned, bytes),
+                transactionBytes,
+                countedTransactionBytes,
+                100);
+    }
+
+    /**
+     * What outlasts transactions gets only half, so that those can stage batches. Their {@code openBytes} cannot keep a new transactor out,
+     * since Flink opens its next before it commits its last.
+     */
+    boolean hasRoomForTransactor(long user, long owned, long openBytes) {
+        Reserve.Claim claim = new Reserve.Claim(user != 0, owned, Transactor.newMemoryBytes());
+        return fits(transactions, claim, transactionBytes - openBytes, countedTransactionBytes, 50)
+                && fits(transactions, claim, transactionBytes, countedTransactionBytes, WITH_NEW_TRANSACTORS_PERCENT);
     }
 
     void addTransactionBytes(long bytes) {

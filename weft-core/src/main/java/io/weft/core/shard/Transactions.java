@@ -26,7 +26,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +53,7 @@ final class Transactions {
 
     final Settlements settlements;
     final CommitGate gate;
+    final TransactorRoom room;
 
     private final SequencerContext context;
     private final BucketRange buckets;
@@ -77,6 +77,7 @@ final class Transactions {
         this.journal = journal;
         this.settlements = new Settlements(context, slices, journal);
         this.gate = new CommitGate(context.cluster(), slices, segments);
+        this.room = new TransactorRoom(context, journal, this::idleNs);
         this.startNs = startNs;
         journal.busy().stream()
                 .filter(transactor -> transactor.open && journal.isOutdated(transactor))
@@ -92,7 +93,7 @@ final class Transactions {
         OpenTransactor request = open.request();
         Bucket bucket = buckets.get(request.bucket());
         Transactor earlier = bucket.transactors.named(request.name());
-        if (earlier == null && !makeRoomForTransactor(bucket, open.user())) {
+        if (earlier == null && !room.makeForTransactor(bucket, open.user())) {
             slices.refuse(reply, NO_ROOM);
         } else if (earlier != null && earlier.opened.principal() != open.principal()) {
             refuseOthers(reply, request.name());
@@ -110,19 +111,6 @@ final class Transactions {
         }
     }
 
-    /** Returns false if forgetting the user's spare transactors does not make enough. One that was used just now stays. */
-    boolean makeRoomForTransactor(Bucket bucket, long user) {
-        while (!journal.hasRoomForTransactor(bucket, user)) {
-            Optional<Transactor> oldest =
-                    journal.oldestSpare(bucket, user).filter(spare -> idleNs(spare) > Times.LONG_IDLE_NS);
-            if (oldest.isEmpty()) {
-                return false;
-            }
-            journal.forget(oldest.get());
-        }
-        return true;
-    }
-
     /** Stages the batch that a transactor's row expects next, and answers its descriptor. */
     void stage(int row, Descriptor batch) {
         Transactor transactor = buckets.ofPublisher(batch.publisher).transactors.ownerOf(batch.publisher);
@@ -132,7 +120,8 @@ final class Transactions {
         } else if (staged.batches() == TransactionMessages.MAX_BATCHES
                 || staged.messages() + batch.messages > TransactionMessages.MAX_MESSAGES) {
             journal.abort(transactor, AbortCause.TOO_MANY_BATCHES);
-        } else if (!journal.hasRoomForBatch(transactor)) {
+        } else if (!journal.hasRoomForBatch(transactor)
+                && !room.parkStreamsUntil(() -> journal.hasRoomForBatch(transactor), transactor)) {
             journal.abort(transactor, AbortCause.NO_MEMORY);
         } else {
             journal.stage(transactor, batch, table.kept(row));
@@ -272,9 +261,7 @@ final class Transactions {
     /** Forgets the transactors that have long been idle. */
     void expireIdle(Bucket bucket) {
         for (Transactor transactor : List.copyOf(bucket.transactors.all())) {
-            if (!transactor.open
-                    && transactor.isSettled()
-                    && idleNs(transactor) > context.settings().nameExpiryNs()) {
+            if (room.hasExpired(transactor)) {
                 journal.forget(transactor);
             }
         }

@@ -107,7 +107,15 @@ final class Transactor {
 
     /** Whether it may be forgotten early. Flink leaves such a one behind for each task and checkpoint. */
     boolean isSpare() {
-        return producer != null && !producer.overruled && number <= 1 && !open && isSettled();
+        return producer != null && producer.overruledIn < 0 && number <= 1 && !open && isSettled();
+    }
+
+    /** Whether it has streams that nothing of its current transaction is in. */
+    boolean hasIdleStreams() {
+        return producer != null
+                && !open
+                && !producer.begun
+                && !producer.streams().isEmpty();
     }
 
     long ageNs() {

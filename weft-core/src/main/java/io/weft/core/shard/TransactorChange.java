@@ -80,7 +80,13 @@ sealed interface TransactorChange {
     @Tag(0x4693F75C)
     record Settled(long epoch) implements TransactorChange {}
 
+    /** From format 7 on: a Kafka producer's streams give up their rows, and become {@link ParkedStreams}. */
+    @Sized
+    @Tag(0x3F6B1D84)
+    record StreamsParked(long epoch) implements TransactorChange {}
+
+    /** @param keepsEpoch from format 7 on, its bucket remembers in which epoch it was overruled */
     @Sized
     @Tag(0x2BD06A87)
-    record Forgotten(long epoch) implements TransactorChange {}
+    record Forgotten(long epoch, @Added boolean keepsEpoch) implements TransactorChange {}
 }

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.context.Cluster;
 import io.weft.core.context.TransactionRequests;
 import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.TransactionMessages;
@@ -11,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,7 @@ final class TransactorJournal {
 
     private static final int MAX_TRANSACTORS_IN_BUCKET = 1024;
 
+    private final Cluster cluster;
     private final BucketRange buckets;
     private final Slices slices;
     private final ShardMemory memory;
@@ -35,10 +39,17 @@ final class TransactorJournal {
     /** Those that {@linkplain Transactor#isSpare may be forgotten early}, in the order of their last changes. */
     private final Set<Transactor> spare = new LinkedHashSet<>();
 
+    /** Likewise those that {@linkplain Transactor#hasIdleStreams have idle streams}. */
+    private final Set<Transactor> withIdleStreams = new LinkedHashSet<>();
+
+    /** What the open ones take, beyond what any transactor does. */
+    private long openBytes;
+
     private final Long2LongOpenHashMap bytesByUser = new Long2LongOpenHashMap();
 
     TransactorJournal(
             SequencerContext context, BucketRange buckets, Slices slices, ShardMemory memory, IdentityRoom room) {
+        this.cluster = context.cluster();
         this.buckets = buckets;
         this.slices = slices;
         this.memory = memory;
@@ -62,7 +73,7 @@ final class TransactorJournal {
     boolean hasRoomForTransactor(Bucket bucket, long user) {
         return bucket.transactors.all().size() < MAX_TRANSACTORS_IN_BUCKET
                 && room.hasRoomForPublisher(bucket, user)
-                && memory.hasRoomForTransactions(Transactor.newMemoryBytes(), user, bytesByUser.get(user), true);
+                && memory.hasRoomForTransactor(user, bytesByUser.get(user), openBytes);
     }
 
     /** The longest unchanged of a user's transactors that may be forgotten, if that would help a new one into the bucket. */
@@ -73,17 +84,34 @@ final class TransactorJournal {
                 .findFirst();
     }
 
+    /** The transactors of any user whose forgetting would help a new one into the bucket. */
+    Stream<Transactor> rivals(Bucket bucket) {
+        return bucket.transactors.all().size() >= MAX_TRANSACTORS_IN_BUCKET
+                ? bucket.transactors.all().stream()
+                : IntStream.range(buckets.first(), buckets.end())
+                        .mapToObj(buckets::get)
+                        .flatMap(each -> each.transactors.all().stream());
+    }
+
+    Stream<Transactor> withIdleStreams() {
+        return withIdleStreams.stream();
+    }
+
+    void parkStreams(Transactor transactor) {
+        uncountStreams(transactor);
+        record(transactor, new TransactorChange.StreamsParked(transactor.epoch()));
+    }
+
     boolean hasRoomForStream(Transactor transactor, String partition) {
         long user = transactor.opened.user();
         return room.hasRoomForPublisher(buckets.ofPublisher(transactor.epoch()), user)
-                && memory.hasRoomForTransactions(
-                        KafkaProducer.streamBytes(partition), user, bytesByUser.get(user), false);
+                && memory.hasRoomForTransactions(KafkaProducer.streamBytes(partition), user, bytesByUser.get(user));
     }
 
     boolean hasRoomForBatch(Transactor transactor) {
         long user = transactor.opened.user();
         return tableOf(transactor).stagedBatches() < MAX_BATCHES_IN_BUCKET
-                && memory.hasRoomForTransactions(Transactor.BATCH_BYTES, user, bytesByUser.get(user), false);
+                && memory.hasRoomForTransactions(Transactor.BATCH_BYTES, user, bytesByUser.get(user));
     }
 
     /** Returns the name's transactor, in its new epoch. {@code producer} says what Kafka's protocol calls that, if anything. */
@@ -162,7 +190,8 @@ final class TransactorJournal {
     }
 
     void forget(Transactor transactor) {
-        TransactorChange forgotten = new TransactorChange.Forgotten(transactor.epoch());
+        TransactorChange forgotten = new TransactorChange.Forgotten(
+                transactor.epoch(), cluster.view().hasFormat(7));
         room.count(buckets.get(forgotten.bucket()), transactor.epoch(), -1);
         uncountStreams(transactor);
         count(transactor, -1);
@@ -194,10 +223,19 @@ final class TransactorJournal {
         } else {
             busy.remove(transactor);
         }
+        if (transactor.open) {
+            openBytes += bytes - (long) sign * Transactor.newMemoryBytes();
+        }
         if (sign < 0) {
             spare.remove(transactor);
-        } else if (transactor.isSpare()) {
+            withIdleStreams.remove(transactor);
+            return;
+        }
+        if (transactor.isSpare()) {
             spare.add(transactor);
+        }
+        if (transactor.hasIdleStreams()) {
+            withIdleStreams.add(transactor);
         }
     }
 

@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  * them through the same methods.
  */
 final class TransactorTable {
+    final OverruledIds overruled = new OverruledIds();
+
     private final Publishers publishers;
     private final IdleMarks idleMarks;
     private final Map<String, Transactor> byName = new LinkedHashMap<>(0);
     private final Int2ObjectMap<Transactor> bySlot = new Int2ObjectOpenHashMap<>(0);
     private int stagedBatches;
     private int streams;
-    private long lastOverruledId;
 
     @Sized
     record Saved(
@@ -49,7 +50,7 @@ final class TransactorTable {
     }
 
     boolean isEmpty() {
-        return byName.isEmpty() && lastOverruledId == 0;
+        return byName.isEmpty() && overruled.doubtedUpTo == 0;
     }
 
     Collection<Transactor> all() {
@@ -62,11 +63,6 @@ final class TransactorTable {
 
     int streams() {
         return streams;
-    }
-
-    /** The highest of the forgotten producer ids that were {@linkplain KafkaProducer#overruled overruled}. */
-    long lastOverruledId() {
-        return lastOverruledId;
     }
 
     /** The transactor whose own row or stream has this identity now, which must exist. */
@@ -135,8 +131,8 @@ final class TransactorTable {
             abort(transactor, aborted.cause());
         } else if (change instanceof TransactorChange.Settled) {
             transactor.last = transactor.last == null ? null : transactor.last.settled();
-        } else if (change instanceof TransactorChange.Forgotten) {
-            replaceProducer(transactor, null);
+        } else if (change instanceof TransactorChange.Forgotten forgotten) {
+            replaceProducer(transactor, null, forgotten.keepsEpoch());
             byName.remove(transactor.opened.name());
             removeRow(change.epoch());
         } else {
@@ -161,7 +157,7 @@ final class TransactorTable {
     }
 
     void save(ByteBuf out) {
-        out.writeLong(lastOverruledId).writeInt(byName.size());
+        out.writeLong(overruled.doubtedUpTo).writeInt(byName.size());
         for (Transactor each : all()) {
             Wire.write(
                     out,
@@ -181,7 +177,7 @@ final class TransactorTable {
     }
 
     void load(ByteBuf in) {
-        lastOverruledId = in.readLong();
+        overruled.doubt(in.readLong());
         for (int left = in.readInt(); left > 0; left--) {
             Saved saved = Wire.read(in, Saved.class);
             Transactor transactor = add(saved.firstEpoch, saved.opened);
@@ -211,7 +207,7 @@ final class TransactorTable {
             publishers.keepNewest(publishers.require(transactor.epoch()), 0);
             transactor.endedEpochs.addCurrent(transactor);
         }
-        replaceProducer(transactor, opened.producer());
+        replaceProducer(transactor, opened.producer(), false);
         transactor.opened = opened;
         transactor.number = 0;
         transactor.aborted = null;
@@ -231,6 +227,11 @@ final class TransactorTable {
             producer.open(opened.partition(), opened.identity(), opened.sequence()).unproven = opened.unproven();
             idleMarks.drop(opened.identity());
             publishers.open(opened.identity(), Principal.TRUSTED.id(), Publishers.STOP_AT_LOSS | Publishers.STAGES);
+        } else if (change instanceof TransactorChange.StreamsParked) {
+            Collection<KafkaProducer.Stream> parked = producer.streams();
+            producer.parkStreams(publishers);
+            parked.forEach(stream -> removeRow(stream.identity));
+            streams -= parked.size();
         } else if (change instanceof TransactorChange.Begun) {
             producer.begun = true;
         } else if (change instanceof TransactorChange.Enlisted enlisted) {
@@ -250,7 +251,10 @@ final class TransactorTable {
         transactor.aborted = cause;
         publishers.set(publishers.require(transactor.epoch()), Publishers.STOPPED);
         if (transactor.producer != null) {
-            transactor.producer.overruled |= cause != AbortCause.ASKED;
+            if (cause != AbortCause.ASKED) {
+                transactor.producer.overruledIn = transactor.producer.named.epoch();
+            }
+            transactor.producer.parked.onAbort();
             for (KafkaProducer.Stream stream : transactor.producer.streams()) {
                 publishers.set(publishers.require(stream.identity), Publishers.STOPPED);
                 stream.idleSinceAbort = true;
@@ -259,7 +263,8 @@ final class TransactorTable {
         end(transactor);
     }
 
-    private void replaceProducer(Transactor transactor, TransactorChange.@Nullable ProducerEpoch next) {
+    private void replaceProducer(
+            Transactor transactor, TransactorChange.@Nullable ProducerEpoch next, boolean keepsEpoch) {
         KafkaProducer earlier = transactor.producer;
         KafkaProducer later = next == null ? null : new KafkaProducer(next);
         transactor.producer = later;
@@ -267,9 +272,11 @@ final class TransactorTable {
             earlier.streams().forEach(stream -> removeRow(stream.identity));
             streams -= earlier.streams().size();
             if (later != null && later.named.producerId() == earlier.named.producerId()) {
-                later.overruled = earlier.overruled;
-            } else if (earlier.overruled) {
-                lastOverruledId = Math.max(lastOverruledId, earlier.named.producerId());
+                later.overruledIn = earlier.overruledIn;
+            } else if (earlier.overruledIn >= 0 && keepsEpoch) {
+                overruled.add(earlier.named.producerId(), earlier.overruledIn);
+            } else if (earlier.overruledIn >= 0) {
+                overruled.doubt(earlier.named.producerId());
             }
         }
     }

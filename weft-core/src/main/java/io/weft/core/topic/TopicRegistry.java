@@ -1,6 +1,5 @@
 package io.weft.core.topic;
 
-import io.weft.core.root.Growth;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import io.weft.core.broker.TopicRegistration.TopicsDeleted;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Settings;
+import io.weft.core.root.Growth;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -44,9 +44,7 @@ import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -84,9 +82,7 @@ public final class TopicRegistry implements RootPart {
     private final OldTopicList old;
     private final DeletionWaiters waiters = new DeletionWaiters(this);
 
-    /** Soft state: the unsettled deletions that a later message waits for. Its sender keeps asking. */
-    private final Map<String, TopicStore.Deletion> wanted = new HashMap<>();
-
+    private final WantedTopics wanted = new WantedTopics();
     private Supplier<@Nullable Failure> awaitedSettings = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
@@ -371,7 +367,7 @@ public final class TopicRegistry implements RootPart {
 
     private TopicRegistration.Registered use(RegisterTopics request) {
         Set<String> held = store == null ? Set.of() : editor().holdBack(request.topics(), request.viewVersion());
-        noteWanted(held, request.viewVersion());
+        held.forEach(name -> wanted.note(store(), name, request.viewVersion()));
         waiters.wake();
         List<String> used = request.topics().stream()
                 .filter(name -> !held.contains(name))
@@ -393,18 +389,8 @@ public final class TopicRegistry implements RootPart {
                 takesIds && !hasRoom ? store().liveIds() : new long[0]);
     }
 
-    private void noteWanted(Set<String> held, long viewVersion) {
-        wanted.keySet().retainAll(unsettled());
-        for (String name : held) {
-            TopicStore.Deletion deletion = requireNonNull(store().deletion(name));
-            if (viewVersion > deletion.viewVersion()) {
-                wanted.put(name, deletion);
-            }
-        }
-    }
-
     boolean isWanted(String name) {
-        return wanted.containsKey(name) && wanted.get(name).equals(store().deletion(name));
+        return wanted.has(store(), name);
     }
 
     private boolean isConditional(String name) {

@@ -1,10 +1,5 @@
 package io.weft.testing.store;
 
-import io.weft.protocol.admin.SettingsMessages.SettingText;
-import io.weft.protocol.topic.TopicChange;
-import java.util.stream.Stream;
-import java.util.function.IntFunction;
-import io.weft.client.TopicAdmin;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofSeconds;
@@ -17,8 +12,11 @@ import io.weft.client.Groups;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.TopicAdmin;
 import io.weft.client.Weft;
 import io.weft.core.host.Disk;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
@@ -30,7 +28,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -154,17 +154,32 @@ class FullDisksTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noChangesOfTopicsOutgrowTheRootsFiles(boolean creates) {
-        SimCluster cluster = written(new SimCluster(1, 1).set("disk.reserved.bytes", "256KiB").set("topics.max", "100000"));
+        SimCluster cluster = written(
+                new SimCluster(1, 1).set("disk.reserved.bytes", "256KiB").set("topics.max", "100000"));
         TopicAdmin topics = cluster.client("operator").admin().topics();
         IntFunction<Stream<String>> names =
                 round -> IntStream.range(0, 1000).mapToObj(i -> round + "-" + i + "x".repeat(creates ? 230 : 1));
         IntFunction<CompletableFuture<?>> create = round -> topics.change(
-                names.apply(round).<TopicChange>map(name -> new TopicChange.Create(name, 1, List.of())).toList(), false);
-        List<SettingText> settings = Stream.of("segment.ms", "segment.bytes", "segment.index.bytes", "segment.jitter.ms", "index.interval.bytes", "file.delete.delay.ms", "flush.messages", "flush.ms")
+                names.apply(round)
+                        .<TopicChange>map(name -> new TopicChange.Create(name, 1, List.of()))
+                        .toList(),
+                false);
+        List<SettingText> settings = Stream.of(
+                        "segment.ms",
+                        "segment.bytes",
+                        "segment.index.bytes",
+                        "segment.jitter.ms",
+                        "index.interval.bytes",
+                        "file.delete.delay.ms",
+                        "flush.messages",
+                        "flush.ms")
                 .map(name -> new SettingText("kafka." + name, "1073741824"))
                 .toList();
         IntFunction<CompletableFuture<?>> configure = round -> topics.change(
-                names.apply(round).<TopicChange>map(name -> new TopicChange.Configure(name, settings, false)).toList(), false);
+                names.apply(round)
+                        .<TopicChange>map(name -> new TopicChange.Configure(name, settings, false))
+                        .toList(),
+                false);
         IntStream.range(0, creates ? 0 : 40).forEach(round -> cluster.await(create.apply(round)));
         cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
 
