@@ -54,19 +54,21 @@ A listener finds the topic by its id, and the root deletes it only if that versi
 
 Each listener notes what is done to topics as it follows the root's table (`RecentChanges`, 4,096 events). `Conflicts` judges a change by the events during its connection's silence.
 
-| During the silence | Java | Others |
+| During the silence | [A client that retries](bugs/kafka-held-change-on-open-connection.md) | Others |
 | --- | --- | --- |
 | Nothing that the call could undo | Made, unless the connection closes within half a second | The same |
-| Another change that it could undo | The connection is closed, and the client repeats the call | Made, as in Kafka |
+| Another change that it could undo | Refused, and the client repeats the call | Made, as in Kafka |
 | The same change, with something newer to lose | The same | `NOT_CONTROLLER` |
 
 The last row is the trace of a client that gave up and repeated its call, and is rare in plain use. The middle row is common in plain use.
 A listener polls, so it can miss a state between two changes. The table's versions are consecutive, which shows when it may have.
-But a call that finds nothing to do raises a version too. So such guesses count only against Java's client: against the others they [refused plain use](bugs/second-idle-purge-refuses-later-changes.md).
+But a call that finds nothing to do raises a version too. So such guesses count only against clients that retry: against the others they [refused plain use](bugs/second-idle-purge-refuses-later-changes.md).
 
 | Option | Why not |
 | --- | --- |
 | Close Java's connection after any silence | It was the rule. With `retries=0`, [every second call failed](bugs/retest-java-admin-without-retries-fails.md) |
+| Ignore the silence's first second | It was the rule of 0.6. A client whose connection breaks repeats its call sooner |
+| Have the table refreshed before each answer, so that no earlier change is learned within a silence, on paper | Every new connection would wait for the root, to spare a rare repeat |
 | Refuse every client after any change, on paper | librdkafka's idle client could not delete a topic that another had created |
 | Treat Java's client as the others, on paper | A held "delete if it exists" would erase the topic that its program created next |
 | Have Java's client repeat a call for `THROTTLING_QUOTA_EXCEEDED`, on paper | Only three of the calls know that error, and programs can turn those repeats off too |
@@ -75,7 +77,9 @@ But a call that finds nothing to do raises a version too. So such guesses count 
 
 After a silence, Java's call takes half a second where it took a new connection. One that its client gave up for good can now be made late, if the network also loses the end of its connection and nobody has changed the topic since.
 
-## Which requests are refused, as of 0.6
+## Which requests were refused in 0.6
+
+[Clients that retry](bugs/kafka-held-change-on-open-connection.md) are refused more often since.
 
 A producer without idempotence must send to the partition's leader. After the partition has moved, it may get
 `NOT_LEADER_OR_FOLLOWER` and have its connection closed once, so leave its retries on. A request that the network held up is refused too, if

@@ -52,3 +52,8 @@ It has a malformed value of each in their place. `CopiedSettingsTest` shows what
 `KafkaTopicIdsTest.aDeletionGivesEitherANameOrAnId` now connects after its topic is created. On busy cores it failed once with a closed connection, which is what the guard against late deletions does after a second's silence. Its assertions are the same.
 | `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | Not checked yet |
 | `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | Not checked yet |
+## Kafka's held admin calls
+
+| Test | Change | Why |
+| --- | --- | --- |
+| Two of `KafkaLateChangesTest` that need a deletion to pass at its first try | The listener learns of the topic before the connection opens, as in `KafkaTimelyChangesTest`. The assertions are the same | A creation that is learned within a silence now [refuses a client that retries](bugs/kafka-held-change-on-open-connection.md), also in the first second |

@@ -13,7 +13,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
-| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
+| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if its client repeats no refused call |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |

@@ -18,8 +18,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
  * revision, so one that was held up would undo whatever has been done since.
  *
  * <p>One that may have waited out a pause of this listener is refused. One that ends a silence may have been held by the network.
- * It waits to see if the end of its connection follows, and the changes that are queued behind it share that wait. Then it is
- * refused if it {@link Conflicts conflicts} with what was done to its topic during the silence. A group checks that by itself.
+ * It waits to see if the end of its connection follows, and the changes that are queued behind it share that wait. Any is
+ * refused if it {@link Conflicts conflicts} with what was done to its topic since the last answer. A group checks that by itself.
  */
 final class LateChanges {
     private final Lane lane;
@@ -62,8 +62,7 @@ final class LateChanges {
                     refuseIf(!caller.isAwaited().getAsBoolean() || mayHaveWaitedOutPause(), caller);
                     passedNs = System.nanoTime();
                     resumedNs = resumedNs - peer.quietNs() > 0 ? resumedNs : passedNs;
-                    if (resumedNs - peer.quietNs() > Times.CALL_NS
-                            && lane.control().conflicts.exist(caller, request.data(), peer.quietNs(), resumedNs)) {
+                    if (lane.control().conflicts.exist(caller, request.data(), peer.quietNs(), resumedNs)) {
                         throw refusal(caller);
                     }
                 });

@@ -57,7 +57,9 @@ final class RecentChanges {
             newestVersion = Math.max(newestVersion, after.version());
         }
         boolean wasLive = before != null && !before.isDeleted();
-        if (syncedVersion == 0 || (before != null && after != null && before.version() == after.version())) {
+        if (syncedVersion == 0) {
+            forgottenNs = System.nanoTime();
+        } else if (before != null && after != null && before.version() == after.version()) {
             return;
         } else if (after == null || after.isDeleted()) {
             // Its whole life may have passed between two syncs.
@@ -99,10 +101,9 @@ final class RecentChanges {
         boolean looksSame = raised.isEmpty()
                 && before.floor() == after.floor()
                 && before.spans().equals(after.spans());
-        boolean mayBeSeveral = missedOne && looksSame;
-        // A topic that was deleted and created while the log stood still can have its forebear's record.
-        boolean mayBeTwin = mayBeSeveral && after.hasForebear() && after.floor() == after.created();
-        if (before.created() != after.created() || !before.earlierSpans().equals(after.earlierSpans())) {
+        // Before format 6, a topic that was deleted and created while the log stood still can have its forebear's record.
+        boolean mayBeTwin = missedOne && looksSame && after.born() == 0 && after.hasForebear() && after.floor() == after.created();
+        if (before.born() != after.born() || before.created() != after.created() || !before.earlierSpans().equals(after.earlierSpans())) {
             note(after.name(), new Deleted());
         } else if (mayBeTwin) {
             guess(after.name(), new Deleted());
@@ -111,9 +112,10 @@ final class RecentChanges {
         if (isConfigured) {
             note(after.name(), new Configured(differingKeys(before.settings(), after.settings()), false));
         }
-        if (mayBeSeveral) {
+        if (missedOne) {
             guess(after.name(), new Configured(Set.of(), true));
-        } else if (looksSame && !isConfigured) {
+        }
+        if (missedOne || (looksSame && !isConfigured)) {
             guess(after.name(), new Repeated());
         }
         if (before.partitions() != after.partitions()) {

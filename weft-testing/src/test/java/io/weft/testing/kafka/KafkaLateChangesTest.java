@@ -79,6 +79,7 @@ class KafkaLateChangesTest extends OnThreeListeners {
     void aDeletionIsMadeOnlyIfTheEndOfItsConnectionDoesNotFollow(String software) throws Exception {
         cluster.create("abandoned-" + software, 1);
         cluster.create("meant", 1);
+        metadata(1, 3, null);
         try (Line live = named(1, software, "1")) {
             try (Line abandoned = named(1, software, "1")) {
                 Thread.sleep(HELD_MS);
@@ -146,6 +147,7 @@ class KafkaLateChangesTest extends OnThreeListeners {
     @Test
     void javasTimelyChangeAfterASilenceNeedsNoRetry() throws Exception {
         cluster.create("once", 1);
+        metadata(1, 3, null);
         try (Line tool = named(1, "apache-kafka-java", "4")) {
             Thread.sleep(HELD_MS);
             tool.call(deletion("once"), 4, DeleteTopicsResponseData.class);
@@ -166,16 +168,22 @@ class KafkaLateChangesTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/kafka-held-change-on-open-connection.md",
-            withExceptions = AssertionError.class)
     void aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic() throws Exception {
         assertThat(survivesRepeatAt(2, "sarama", 0, "first-elsewhere")).isTrue();
     }
 
     @Test
-    void oneWhoseRepeatFoundNothingAtTheSameListenerDoes() throws Exception {
-        assertThat(survivesRepeatAt(1, "sarama", 0, "first-here")).isTrue();
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-held-change-on-open-connection.md",
+            withExceptions = AssertionError.class)
+    void evenIfItsClientRepeatsNoRefusedCall() throws Exception {
+        assertThat(survivesRepeatAt(2, "librdkafka", 0, "never-again")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sarama", "librdkafka"})
+    void oneWhoseRepeatFoundNothingAtTheSameListenerDoes(String software) throws Exception {
+        assertThat(survivesRepeatAt(1, software, 0, "first-here-" + software)).isTrue();
     }
 
     @Test
@@ -186,9 +194,6 @@ class KafkaLateChangesTest extends OnThreeListeners {
 
     /** A busy machine can miss the silence's first second, so it takes several rounds. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/kafka-held-change-on-open-connection.md",
-            withExceptions = AssertionError.class)
     void evenIfItWasRepeatedAtOnce() throws Exception {
         for (int round = 0; round < 20; round++) {
             assertThat(survivesRepeatAt(2, "apache-kafka-java", 0, "java-at-once-" + round))
