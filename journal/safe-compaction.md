@@ -40,7 +40,7 @@ It is compacted once a third of its files' bytes are new, and otherwise after te
 
 | What | Rule |
 | --- | --- |
-| A key in several partitions | Weft's readers get only its last message, whatever its partition or slot. Kafka's consumers get each partition's last, as in Kafka, so a tombstone deletes no value in another partition for them. The exception is a key that added partitions have moved, if Weft or HTTP placed it by the key alone: its older messages go for everyone |
+| A key in several partitions | Weft's readers get only its last message, whatever its partition or slot. Kafka's consumers get each partition's last, as in Kafka, so a tombstone deletes no value in another partition for them. In 0.6 [a key that added partitions had moved](bugs/keep-added-partitions-drop-kafkas-last-record.md) was an exception |
 | A reader that is slower than that | Gets `TrimmedException`, since it may have missed a deletion. So does one that read the topic in the log, and was overtaken by a trim |
 | A reader that has seen nothing | Needs no tombstone. That is one from the start, or from a position no later than the topic's creation. A group has seen what its members were handed, committed or not, until it is reset to the start or a number. A bookmark may have seen whatever came after it. Going on after a loss forgets nothing. To resume, it takes a group or a [bookmark](../docs/reading.md#storing-your-own-place) |
 | A reader that passes over tombstones or floors | Gets only what compaction has left below them, even if it names other topics too and the log has more |

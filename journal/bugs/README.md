@@ -88,6 +88,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
 | [stranded-leader-takes-follower-for-dead](stranded-leader-takes-follower-for-dead.md) | A leader whose links lost large packets kept the lead, if one follower never got a beat |
 | [waiting-cluster-spends-its-cores-on-handshakes](waiting-cluster-spends-its-cores-on-handshakes.md) | Clients and voters dialed waiting nodes so often that a start on few cores took over 30 s |
+| [keep-kafka-gets-deleted-keys-after-store-outage](keep-kafka-gets-deleted-keys-after-store-outage.md) | A Kafka consumer that started while the object store was away was left with deleted keys |
+| [keep-added-partitions-drop-kafkas-last-record](keep-added-partitions-drop-kafkas-last-record.md) | After partitions were added, compaction dropped a partition's last record of a key for Kafka's consumers |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 | [kafka-late-batch-joins-next-transaction](kafka-late-batch-joins-next-transaction.md) | A delayed batch of an aborted Kafka transaction was committed in place of a confirmed one |

@@ -282,7 +282,8 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             inFiles = left;
             for (PartitionResponse partition :
                     Stream.concat(archived.stream(), emptied.stream()).toList()) {
-                if (inFiles.contains(partition) && (hasSome() || hasErrors || partition.isBelowLog())) {
+                // The log is no substitute for files that have not answered: it has what compaction has dropped.
+                if (inFiles.contains(partition)) {
                     partition.stop();
                 } else if (isCaughtUp(partition) && partition.nextOffset() < partition.extent.latest()) {
                     partition.passGap(partition.extent.latest());

@@ -17,11 +17,6 @@ final class Compaction {
                 && ledger.ofKey(sent.topic(), sent.key()).stream()
                         .anyMatch(later -> later.position() > sent.position()
                                 && later.sentNs() <= atNs
-                                && (path != Path.KAFKA || replacesInKafka(stage, later, sent)));
-    }
-
-    /** Each partition keeps its own last message, unless the key alone has placed both. */
-    private static boolean replacesInKafka(Stage stage, Sent later, Sent sent) {
-        return stage.partitionOf(later) == stage.partitionOf(sent) || !(later.isPinned() || sent.isPinned());
+                                && (path != Path.KAFKA || stage.partitionOf(later) == stage.partitionOf(sent)));
     }
 }

@@ -16,7 +16,7 @@ public final class HiddenKeys {
     public void note(String topic, byte[] key, long position) {
         LastPositions.Entry entry = table.entry(topic, 0, key);
         if (table.size() < mostEntries || entry.get() != null) {
-            entry.put(new Last(position, 0, false));
+            entry.put(new Last(position, 0));
         } else {
             end = Math.min(end, position);
         }

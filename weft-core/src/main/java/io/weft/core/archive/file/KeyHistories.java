@@ -7,10 +7,8 @@ import io.weft.core.archive.file.LastPositions.Last;
  * So only keys that lie in several partitions cost more memory.
  */
 final class KeyHistories {
-    /** The scope of a key's last message. The other scopes are partitions, and {@link #MOVED}. */
+    /** The scope of a key's last message. The other scopes are partitions. */
     private static final int TOPIC = -1;
-    /** Where messages meet that their key alone has placed, in a topic to which partitions were added. */
-    private static final int MOVED = -2;
 
     private final LastPositions table = new LastPositions();
     private final long mostEntries;
@@ -31,16 +29,13 @@ final class KeyHistories {
     boolean note(String topic, byte[] key, Last message) {
         LastPositions.Entry entry = table.entry(topic, TOPIC, key);
         Last before = entry.get();
-        boolean staysInPlace = before != null && before.isInPlaceOf(message);
+        boolean staysInPlace = before != null && before.partition() == message.partition();
         if (!staysInPlace && table.size() >= mostEntries) {
             return false;
         }
         entry.put(message);
         if (before != null && !staysInPlace) {
             table.entry(topic, before.partition(), key).put(before);
-            if (before.mayHaveMoved()) {
-                table.entry(topic, MOVED, key).put(before);
-            }
         }
         return true;
     }
@@ -52,14 +47,13 @@ final class KeyHistories {
             return Fate.LAST;
         }
         return last.partition() == message.partition()
-                        || hasLater(topic, message.partition(), key, message)
-                        || (message.mayHaveMoved() && (last.mayHaveMoved() || hasLater(topic, MOVED, key, message)))
+                        || hasLaterInItsPartition(topic, key, message)
                 ? Fate.REPLACED
                 : Fate.REPLACED_ELSEWHERE;
     }
 
-    private boolean hasLater(String topic, int scope, byte[] key, Last message) {
-        Last last = table.entry(topic, scope, key).get();
+    private boolean hasLaterInItsPartition(String topic, byte[] key, Last message) {
+        Last last = table.entry(topic, message.partition(), key).get();
         return last != null && last.position() > message.position();
     }
 }

@@ -13,17 +13,12 @@ final class LastPositions {
     private final KeyDigester keys = new KeyDigester();
     /** For each slot: the hash, and one past the position, or 0 if it is free. */
     private long[] slots = new long[SLOT_WORDS << 6];
-    /** For each slot: twice the partition, plus 1 if the key may have moved. */
+    /** For each slot: the partition. */
     private char[] places = new char[1 << 6];
 
     private int size;
 
-    /** {@code mayHaveMoved} says that its key alone has placed it, in a topic to which partitions were added. */
-    record Last(long position, int partition, boolean mayHaveMoved) {
-        boolean isInPlaceOf(Last other) {
-            return partition == other.partition && mayHaveMoved == other.mayHaveMoved;
-        }
-    }
+    record Last(long position, int partition) {}
 
     /** A key in a scope, which is hashed only once. */
     final class Entry {
@@ -38,12 +33,11 @@ final class LastPositions {
         @Nullable
         Last get() {
             int at = find(high, low);
-            char place = places[at / SLOT_WORDS];
-            return slots[at + 2] == 0 ? null : new Last(slots[at + 2] - 1, place / 2, place % 2 == 1);
+            return slots[at + 2] == 0 ? null : new Last(slots[at + 2] - 1, places[at / SLOT_WORDS]);
         }
 
         void put(Last last) {
-            set(high, low, last.position + 1, (char) (2 * last.partition + (last.mayHaveMoved ? 1 : 0)));
+            set(high, low, last.position + 1, (char) last.partition);
             if (size > places.length / 4 * 3) {
                 grow();
             }

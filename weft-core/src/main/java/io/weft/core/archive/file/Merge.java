@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.core.archive.file.KeyHistories.Fate;
 import io.weft.core.host.Steps;
 import io.weft.protocol.batch.Body;
-import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.Topic;
 import java.util.HashMap;
@@ -131,7 +130,7 @@ public final class Merge {
     private void noteKey(Rows rows, int row) {
         Topic topic = rules.topics.get(rows.topic());
         byte[] key = topic == null || rows.position(row) < rules.cleanTo ? null : keyOf(topic, rows, row);
-        if (topic != null && key != null && !keys.note(topic.name(), key, placeOf(topic, key, rows, row))) {
+        if (topic != null && key != null && !keys.note(topic.name(), key, placeOf(rows, row))) {
             cleanTo = Math.min(cleanTo, rows.position(row));
         }
     }
@@ -141,11 +140,8 @@ public final class Merge {
         return topic.settings().compact() ? rows.body(row, body).key() : null;
     }
 
-    private static LastPositions.Last placeOf(Topic topic, byte[] key, Rows rows, int row) {
-        return new LastPositions.Last(
-                rows.position(row),
-                rows.partition(row),
-                topic.spans().size() > 1 && rows.routing(row) == Routing.ofKey(key));
+    private static LastPositions.Last placeOf(Rows rows, int row) {
+        return new LastPositions.Last(rows.position(row), rows.partition(row));
     }
 
     private CompletableFuture<?> copy(ArchiveFile file) {
@@ -208,7 +204,7 @@ public final class Merge {
             return;
         }
         byte[] key = keyOf(topic, rows, row);
-        Fate fate = key == null ? Fate.LAST : keys.fateOf(topic.name(), key, placeOf(topic, key, rows, row));
+        Fate fate = key == null ? Fate.LAST : keys.fateOf(topic.name(), key, placeOf(rows, row));
         // A hidden message leaves no gap, so that the count at its floor stays exact.
         if (fate == Fate.REPLACED && !isHidden) {
             return;

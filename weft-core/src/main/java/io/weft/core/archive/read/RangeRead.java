@@ -136,6 +136,7 @@ final class RangeRead {
                         && new PassedFloors(marks).hasReadOnlyFiles(from)
                         && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
         needsFiles |= barsLog
+                || isCompactedForKafka(listing)
                 || isInHole
                 || listing.kept().stream()
                         .flatMap(kept -> kept.givenUpEnds().stream())
@@ -163,6 +164,12 @@ final class RangeRead {
                             ? completedFuture(nothingUpTo(from))
                             : isInLog ? readLog() : failedFuture(thrown);
                 });
+    }
+
+    /** A Kafka consumer has no marks. If it got a dropped value from the log, it could return to files that lack the tombstone. */
+    private boolean isCompactedForKafka(Listing listing) {
+        return wanted.partition() != ArchiveMessages.ALL_PARTITIONS
+                && listing.kept().stream().anyMatch(kept -> kept.compact() && kept.compactedTo() > from);
     }
 
     /** A reader that has accepted a floor gets that far, however soon the floor rises again. */
