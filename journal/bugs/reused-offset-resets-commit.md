@@ -26,7 +26,10 @@ Records are the wrong answer for the second, and "out of range" for the first. R
 | A consumer with an old offset repeats records. If a trim overtook it there, it was out of range, also with a number that was never used twice | Reading |
 | So was one that repeated a topic's files up to a forced trim's loss | Reading |
 | At a later forced trim, a quiet partition's former offset was taken to be the base of the first. Its consumers were out of range | `LostOffsetsModelTest`, seeds 6 and 16 |
+| With the counts lost, a floor above a partition's last file stood in for its last record, and was taken for a sure loss | The product simulation, once its consumer was strict |
 | If a second renumbering covered the first one's base, offsets that counted from that base could be excused after a real loss | Reading |
+
+The first form of this fix moved every unstamped commit above the lost record's old offset, even one that only a position could be. The product simulation found that.
 
 **Cost.** A consumer that really loses renumbered records must seek, even with `auto.offset.reset=earliest`.
 

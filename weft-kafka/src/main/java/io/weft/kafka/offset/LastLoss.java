@@ -37,8 +37,8 @@ public record LastLoss(long least, long most, long present, long latestFirst, lo
                         .reduce(range, Math::max);
         long rangeStart = range < 0 ? place.lastEnd() : range;
         boolean hasFormer = place.formerOffset() != 0;
-        // Where nothing was counted, the worst is assumed of the last lost record.
-        boolean isAssumed = place.lastEnd() == answer.countedFrom() && present == place.lastEnd();
+        // Where nothing was counted, the last lost record is assumed just below the counts or the floor, with its position as its offset.
+        boolean isAssumed = place.lastEnd() <= answer.countedFrom() && present == place.lastEnd();
         // Before release 0.4, offsets were positions from the first.
         boolean wasByPosition =
                 range == 0 && topic.firstCreated() == 0 && topic.base() > 0 && topic.renumbered() == null;
@@ -75,6 +75,6 @@ public record LastLoss(long least, long most, long present, long latestFirst, lo
      * covered since is forgotten, and {@link #most} does not allow for it.
      */
     boolean isPassedByFirst(long offset, long base) {
-        return offset >= most && (base == 0 || base < rangeStart);
+        return offset >= most && offset <= latestFirst && (base == 0 || base < rangeStart);
     }
 }

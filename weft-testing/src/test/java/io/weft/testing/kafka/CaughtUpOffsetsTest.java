@@ -5,6 +5,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMES
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.recovery.DamagedArchive;
@@ -145,6 +146,33 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         assertThat(fetch(offsetAt(EARLIEST_TIMESTAMP)).records())
                 .extracting(Seen::position)
                 .startsWith(positions().get(30));
+    }
+
+    @Test
+    void andIfNoFileIsLeftBetweenItsFloorAndTheLostCounts() {
+        cluster.set("archive.url", "s3://bucket/log").set("retention.bytes", "1MiB");
+        publishAmongOthers();
+        log.publish("other", 8000);
+        log.awaitArchive("only the bucket has them", archive -> archive.localStart() > 400 && archive.end() == 8300);
+        TopicChange floor = new TopicChange.RaiseFloors("t", 0, 400, new long[0]);
+        cluster.await(log.weft.admin().topics().change(List.of(floor), false));
+        cluster.machines().forEach(SimMachine::cutPower);
+        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
+        cluster.ids().forEach(cluster::start);
+        recover();
+        log.publish("t", 5);
+
+        assertStopsUntilItSeeks(100, 100);
+    }
+
+    @Test
+    void aPositionThatWasCommittedWithoutAStampIsNotTakenForAnOldOffset() {
+        publishAmongOthers();
+        cluster.await(log.weft.admin().forceTrim(220));
+        commit(PARTITION, 230);
+        cluster.await(log.weft.admin().trim(250));
+
+        assertStopsUntilItSeeks(cluster.await(listener.committed("g", PARTITION)), 50);
     }
 
     @Test
