@@ -16,6 +16,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if its client repeats no refused call |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
+| [bare-kafka-offset-reads-another-history](bare-kafka-offset-reads-another-history.md) | After a restore, a Kafka offset with no leader epoch can skip records of the new history |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |

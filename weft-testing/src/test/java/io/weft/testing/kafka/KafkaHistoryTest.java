@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients that stay running while the cluster begins another history. */
 @Isolated
@@ -143,6 +144,33 @@ class KafkaHistoryTest {
             produce(cluster, "a", "b", "c");
 
             assertThat(read(idle, 1)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/bare-kafka-offset-reads-another-history.md",
+            withExceptions = AssertionError.class)
+    void aBareOffsetOfTheLostHistorySkipsNothing() throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout())) {
+            Cli weft = Cli.at(cluster.nodes.servers());
+            LocalNode node = cluster.nodes.node(1);
+            produce(cluster, "kept");
+            weft.run("admin backup", folder.resolve("backup")).expect(0);
+            produce(cluster, "lost 1", "lost 2");
+
+            node.kill();
+            node.wipe();
+            weft.run("restore --config", node.settingsFile(), folder.resolve("backup"))
+                    .expect(0);
+            cluster.nodes.up();
+            produce(cluster, "a", "b", "c");
+
+            try (KafkaConsumer<String, String> consumer = cluster.consumer()) {
+                assertThat(read(at(consumer, new OffsetAndMetadata(3)), 1))
+                        .extracting(ConsumerRecord::value)
+                        .startsWith("a");
+            }
         }
     }
 
