@@ -30,6 +30,7 @@ Records are the wrong answer for the second, and "out of range" for the first. R
 | If a second renumbering covered the first one's base, offsets that counted from that base could be excused after a real loss | Reading |
 
 The first form of this fix moved every unstamped commit above the lost record's old offset, even one that only a position could be. The product simulation found that.
+It also stopped a consumer that had gone on after a forced trim, once a recovery lost another topic's counts. A count that outlives a recovery is now assumed to lack only what the trim took.
 
 **Cost.** A consumer that really loses renumbered records must seek, even with `auto.offset.reset=earliest`.
 

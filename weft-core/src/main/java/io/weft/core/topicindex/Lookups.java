@@ -287,8 +287,10 @@ final class Lookups {
             boolean mayLackCount = uncounted == plan.endOfSkipped()
                     && (count.messages() == 0 || plan.isShortSinceForcedTrim(count.lastEnd()));
             boolean isLast = uncounted > count.lastEnd() && (mayLackCount || numbering.isByPosition(uncounted - 1));
-            long lastEnd = isLast ? uncounted : count.lastEnd();
-            long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);
+            // A count that has outlived a recovery lacks only what the forced trim before it took.
+            long assumed = mayLackCount && count.messages() > 0 ? plan.skippedTo() : uncounted;
+            long lastEnd = isLast ? assumed : count.lastEnd();
+            long afterLast = isLast ? assumed : count.offsetAfterLast(numbering);
             long offset = numbering.offsetAt(found.position(), afterLast);
             return new Place(
                     found.position(),
