@@ -42,6 +42,7 @@ Each encoded a bug, or an answer that a fix has changed.
 | `ReusedOffsetsTest.norDoesAConsumerThatHasNotCommitted` | That error, and all kept records after a seek. It was expected to fail | Records would hide its twin's loss |
 | Six more of `RenumberedOffsetsTest`, and one of `ForcedTrimBeforeRecoveryTest` | That error, where "out of range" was required | A consumer that has lost nothing can hold the same number |
 | Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can | A consumer that has lost records meets the same state |
+| `KafkaTrimsTest.afterAForcedTrimAndTheNextNoOffsetSkipsARecord` | A kept record's old offset is never out of range, and gets that error only if its number was used twice | It let any offset be out of range |
 | The product simulation's `KafkaFollower` | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records | It excused both faults |
 
 ## Kafka's topic settings

@@ -37,7 +37,8 @@ public record LastLoss(long least, long most, long present, long latestFirst, lo
                         .reduce(range, Math::max);
         long rangeStart = range < 0 ? place.lastEnd() : range;
         boolean hasFormer = place.formerOffset() != 0;
-        // Where nothing was counted, the last lost record is assumed just below the counts or the floor, with its position as its offset.
+        // Where nothing was counted, the last lost record is assumed just below the counts or the floor, with its
+        // position as its offset.
         boolean isAssumed = place.lastEnd() <= answer.countedFrom() && present == place.lastEnd();
         // Before release 0.4, offsets were positions from the first.
         boolean wasByPosition =

@@ -101,9 +101,13 @@ final class RecentChanges {
         boolean looksSame = raised.isEmpty()
                 && before.floor() == after.floor()
                 && before.spans().equals(after.spans());
-        // Before format 6, a topic that was deleted and created while the log stood still can have its forebear's record.
-        boolean mayBeTwin = missedOne && looksSame && after.born() == 0 && after.hasForebear() && after.floor() == after.created();
-        if (before.born() != after.born() || before.created() != after.created() || !before.earlierSpans().equals(after.earlierSpans())) {
+        // Before format 6, a topic that was deleted and created while the log stood still can have its forebear's
+        // record.
+        boolean mayBeTwin =
+                missedOne && looksSame && after.born() == 0 && after.hasForebear() && after.floor() == after.created();
+        if (before.born() != after.born()
+                || before.created() != after.created()
+                || !before.earlierSpans().equals(after.earlierSpans())) {
             note(after.name(), new Deleted());
         } else if (mayBeTwin) {
             guess(after.name(), new Deleted());

@@ -29,7 +29,8 @@ class KafkaCompactedReadsTest {
 
     @BeforeEach
     void writeKeys() {
-        log.cluster.await(log.weft.admin().topics().create("t", 1, Map.of("compact", "true", "delete.retention.ms", "1000")));
+        log.cluster.await(
+                log.weft.admin().topics().create("t", 1, Map.of("compact", "true", "delete.retention.ms", "1000")));
         log.publish("t", KEYS);
         listener = new SimFetching(log.cluster, 1);
     }
@@ -95,6 +96,8 @@ class KafkaCompactedReadsTest {
     }
 
     private Fetched fetch(SimFetching.Connection consumer, long offset) {
-        return log.cluster.await(consumer.fetch(Map.of(FIRST, offset), 1 << 20, 100)).get(0);
+        return log.cluster
+                .await(consumer.fetch(Map.of(FIRST, offset), 1 << 20, 100))
+                .get(0);
     }
 }

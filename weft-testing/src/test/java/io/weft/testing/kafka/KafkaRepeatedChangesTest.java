@@ -49,9 +49,7 @@ class KafkaRepeatedChangesTest extends OnThreeListeners {
             }
             producer.send(new ProducerRecord<>("scripted", "new")).get();
 
-            assertThat(List.of(
-                            AdminCalls.purge(purger, "scripted", 0),
-                            AdminCalls.delete(deleter, "scripted")))
+            assertThat(List.of(AdminCalls.purge(purger, "scripted", 0), AdminCalls.delete(deleter, "scripted")))
                     .containsOnly(Errors.NOT_CONTROLLER);
             assertThat(cluster.values("scripted")).containsExactly("new");
             assertThat(AdminCalls.delete(deleter, "scripted")).isEqualTo(Errors.NONE);

@@ -110,8 +110,9 @@ class KafkaTrimsTest {
         cluster.await(admin.topics().create("work", 1, Map.of()));
         List<Long> positions = publishAmongOthers(40);
 
-        assertNoneSkips(positions, cluster.await(admin.forceTrim(positions.get(trimmed))));
-        assertNoneSkips(positions, cluster.await(admin.trim(positions.get(trimmed + 5))));
+        long forced = cluster.await(admin.forceTrim(positions.get(trimmed)));
+        assertNoneSkips(positions, forced, forced);
+        assertNoneSkips(positions, forced, cluster.await(admin.trim(positions.get(trimmed + 5))));
     }
 
     @Test
@@ -302,11 +303,15 @@ class KafkaTrimsTest {
                 new SimpleRecord(SimMachine.FIRST_WALL_MS, new byte[1], new byte[1]));
     }
 
-    private void assertNoneSkips(List<Long> positions, long start) {
+    /** The numbers from the forced trim up to the start may also be the new offsets of lost records. */
+    private void assertNoneSkips(List<Long> positions, long forced, long start) {
         for (int offset = 0; offset < positions.size(); offset++) {
             Fetched fetched = fetch(WORK, offset);
-            if (positions.get(offset) < start || fetched.error() != Errors.NONE) {
-                assertThat(fetched.error()).as("offset %d", offset).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+            boolean hasLost = positions.get(offset) < start;
+            if (hasLost || (offset >= forced && offset < fetched.earliest())) {
+                assertThat(fetched.error())
+                        .as("offset %d", offset)
+                        .isEqualTo(hasLost ? Errors.OFFSET_OUT_OF_RANGE : Errors.CORRUPT_MESSAGE);
                 assertThat(fetch(WORK, fetched.earliest()).records().get(0).position())
                         .isEqualTo(start);
             } else {

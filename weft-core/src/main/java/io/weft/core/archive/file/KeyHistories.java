@@ -46,8 +46,7 @@ final class KeyHistories {
         if (last == null || last.position() <= message.position()) {
             return Fate.LAST;
         }
-        return last.partition() == message.partition()
-                        || hasLaterInItsPartition(topic, key, message)
+        return last.partition() == message.partition() || hasLaterInItsPartition(topic, key, message)
                 ? Fate.REPLACED
                 : Fate.REPLACED_ELSEWHERE;
     }
