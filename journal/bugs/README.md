@@ -107,6 +107,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [txn-repeated-begin-doubles-output](txn-repeated-begin-doubles-output.md) | A `begin` that failed took the reader back untold, so the next one doubled the output |
 | [txn-abort-keeps-seek](txn-abort-keeps-seek.md) | An abort kept a seek, so the next commit skipped or repeated messages |
 | [txn-finished-after-async-abort](txn-finished-after-async-abort.md) | After an aborted `commitAsync()`, `isFinished()` was still true |
+| [client-streams-reset-emits-no-windows](client-streams-reset-emits-no-windows.md) | After Kafka's reset tool, Streams read all its input again and emitted no window |
+| [client-group-tool-fails-after-topic-deleted](client-group-tool-fails-after-topic-deleted.md) | `kafka-consumer-groups` failed on a group that had read a deleted topic |
 
 ## Fixed in 0.6
 

@@ -35,7 +35,6 @@ import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Refusals;
-import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -314,11 +313,8 @@ public final class TopicRegistry implements RootPart {
 
     @Override
     public void onFormatRaised(int format) {
-        for (Topic topic : format == 5 ? List.copyOf(all()) : List.<Topic>of()) {
-            TopicSettings settings = SettingRules.fromFormat4(topic.settings());
-            if (!settings.equals(topic.settings())) {
-                store().put(topic.withSettings(settings));
-            }
+        if (store != null) {
+            store.onFormatRaised(format, root.end());
         }
     }
 
@@ -405,6 +401,9 @@ public final class TopicRegistry implements RootPart {
                 adopted.put(topic.withFloors(0, earlierLosses.apply(topic.name(), topic.partitions())));
             }
             store = adopted;
+            if (root.view().hasFormat(7)) {
+                adopted.onFormatRaised(7, root.end());
+            }
             old.set(List.of());
             root.change(ViewChange.FactSet.of(new TopicsAdopted(root.end())));
             root.markEpoch();

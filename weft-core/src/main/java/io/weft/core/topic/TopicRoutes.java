@@ -186,7 +186,7 @@ public final class TopicRoutes {
         };
         Consumer<List<Topic>> unlessAdopted = topics -> cluster.askRoot(
                 new ListTopics(true),
-                listed -> onPage.accept(new Page(true, topics, false, 0, 0, 0, 0, null)),
+                listed -> onPage.accept(new Page(true, topics, false, 0, 0, 0, 0, null, null)),
                 onRefused);
         OldTopics.readEntries(
                 router(cluster),

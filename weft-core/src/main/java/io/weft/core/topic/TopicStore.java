@@ -5,7 +5,9 @@ import io.weft.protocol.topic.Rebased;
 import io.weft.protocol.topic.SharedTopics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
+import io.weft.protocol.topic.TopicMessages.Format7From;
 import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -73,6 +75,7 @@ final class TopicStore {
     private final BitSet usedNames = new BitSet();
     private long version = 1;
     private long dropped;
+    private @Nullable Format7From format7From;
 
     /** Rises whenever what {@link #save} gives may have changed. */
     private long changes;
@@ -91,7 +94,8 @@ final class TopicStore {
             @Added List<Owned> owners,
             @Added List<Deletion> deletions,
             @Added List<String> droppedConditional,
-            @Added List<String> withheld) {}
+            @Added List<String> withheld,
+            @Added @Nullable Format7From format7From) {}
 
     /**
      * @param version the one that the deletion gave the record
@@ -109,6 +113,7 @@ final class TopicStore {
     TopicStore(SavedTopics saved) {
         version = saved.version;
         dropped = saved.dropped;
+        format7From = saved.format7From;
         usedNames.or(BitSet.valueOf(saved.usedNames));
         saved.owners.forEach(owned -> setOwner(owned.topic, owned.user));
         saved.topics.forEach(this::add);
@@ -128,7 +133,8 @@ final class TopicStore {
                         .toList(),
                 List.copyOf(deletions.values()),
                 List.copyOf(droppedConditional),
-                List.copyOf(withheld));
+                List.copyOf(withheld),
+                format7From);
     }
 
     /** It may be deleted. */
@@ -228,6 +234,21 @@ final class TopicStore {
         }
         add(topic.withVersion(++version));
         observer.accept(before, topic);
+    }
+
+    /** {@code end} is the log's. */
+    void onFormatRaised(int format, long end) {
+        if (format == 5) {
+            for (Topic topic : List.copyOf(all())) {
+                TopicSettings settings = SettingRules.fromFormat4(topic.settings());
+                if (!settings.equals(topic.settings())) {
+                    put(topic.withSettings(settings));
+                }
+            }
+        } else if (format == 7) {
+            changes++;
+            format7From = new Format7From(end);
+        }
     }
 
     void withhold(String name) {
@@ -376,7 +397,7 @@ final class TopicStore {
             size += bytes(topics.get(topics.size() - 1));
         }
         long reached = changed.hasNext() ? topics.get(topics.size() - 1).version() : version;
-        return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch, rebased);
+        return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch, rebased, format7From);
     }
 
     private void add(Topic record) {

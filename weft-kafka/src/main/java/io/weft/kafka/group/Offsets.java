@@ -68,6 +68,7 @@ public final class Offsets {
     private final Groups store;
     private final KafkaCoordinator coordinator;
     private final TopicTable topics;
+    private final TopicStamps stamps;
     private final PartitionExtents extents;
     private final Supplier<LeaderEpochs> epochs;
 
@@ -82,6 +83,7 @@ public final class Offsets {
         this.store = store;
         this.coordinator = coordinator;
         this.topics = topics;
+        this.stamps = new TopicStamps(topics);
     }
 
     /** One partition's commit. {@code fork} is where the history in which its offset was reached parts from this one. */
@@ -173,7 +175,11 @@ public final class Offsets {
     private CompletableFuture<Void> store(Caller caller, OffsetCommitRequestData request, List<Row> rows, Store store) {
         Map<String, Offset> offsets = new HashMap<>();
         rows.forEach(row -> offsets.put(
-                name(row.fork.partition()), CommitStamps.stamp(row.committed.toStored(), topics.rebased())));
+                name(row.fork.partition()),
+                CommitStamps.stamp(
+                        stamps.stamp(row.fork.partition().topic(), row.committed)
+                                .toStored(),
+                        topics.rebased())));
         return coordinator.with(
                 caller,
                 request.groupId(),
@@ -323,7 +329,7 @@ public final class Offsets {
     }
 
     /** Each offset has the epoch, so that a consumer which resumes from it is told of a new history even before its first record. */
-    private static OffsetFetchResponseData answer(
+    private OffsetFetchResponseData answer(
             Caller caller, OffsetFetchRequestData request, Map<String, Offset> offsets, int epoch, Errors error) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error.code());
         Set<String> pending = pending(offsets);
@@ -344,7 +350,9 @@ public final class Offsets {
                         && (error == Errors.COORDINATOR_LOAD_IN_PROGRESS || (valid && pending.contains(name)));
                 Errors ofPartition = unstable ? Errors.UNSTABLE_OFFSET_COMMIT : error;
                 Offset offset = valid ? offsets.get(name) : null;
-                Committed committed = unstable ? ASK_AGAIN : offset == null ? Committed.NOTHING : Committed.of(offset);
+                Committed committed = unstable
+                        ? ASK_AGAIN
+                        : offset == null ? Committed.NOTHING : stamps.read(topic.name(), Committed.of(offset));
                 ofTopic.partitions()
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)
@@ -363,16 +371,20 @@ public final class Offsets {
         return held == null ? Set.of() : Set.copyOf(List.of(held.note().split(" ")));
     }
 
-    private static Collection<OffsetFetchRequestTopic> stored(Caller caller, Map<String, Offset> offsets) {
-        Map<String, OffsetFetchRequestTopic> topics = new TreeMap<>();
+    /** Only the partitions that exist, since Kafka's tools fail on any other. */
+    private Collection<OffsetFetchRequestTopic> stored(Caller caller, Map<String, Offset> offsets) {
+        Map<String, OffsetFetchRequestTopic> found = new TreeMap<>();
         for (String name : offsets.keySet()) {
             String[] parts = name.split("/", 2);
-            if (parts.length == 2 && parts[1].matches("\\d{1,9}") && TopicTable.maySee(caller.principal(), parts[0])) {
-                topics.computeIfAbsent(parts[0], topic -> new OffsetFetchRequestTopic().setName(topic))
+            if (parts.length == 2
+                    && parts[1].matches("\\d{1,9}")
+                    && TopicTable.maySee(caller.principal(), parts[0])
+                    && Integer.parseInt(parts[1]) < topics.partitions(parts[0])) {
+                found.computeIfAbsent(parts[0], topic -> new OffsetFetchRequestTopic().setName(topic))
                         .partitionIndexes()
                         .add(Integer.parseInt(parts[1]));
             }
         }
-        return topics.values();
+        return found.values();
     }
 }

@@ -80,6 +80,11 @@ public final class TopicTable {
         return follower.rebased();
     }
 
+    /** As of the last {@link #refresh}. */
+    public boolean wasCreatedInFormat7(Topic topic) {
+        return follower.wasCreatedInFormat7(topic);
+    }
+
     /** Whether a request for a topic can be handled without a {@link #refresh}. */
     public boolean isResolved(String topic) {
         return topic(topic) != null || !Topics.isValid(topic);

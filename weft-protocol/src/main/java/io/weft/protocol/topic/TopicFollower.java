@@ -2,6 +2,7 @@ package io.weft.protocol.topic;
 
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
+import io.weft.protocol.topic.TopicMessages.Format7From;
 import io.weft.protocol.topic.TopicMessages.Page;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class TopicFollower {
     private volatile long end;
     private volatile long nextEpoch;
     private volatile @Nullable Rebased rebased;
+    private volatile @Nullable Format7From format7From;
 
     public TopicFollower(Source source) {
         this.source = source;
@@ -108,6 +110,12 @@ public final class TopicFollower {
         return rebased;
     }
 
+    /** Whether no node of release 0.6 or earlier can have served one of a topic's messages, as of the last sync. */
+    public boolean wasCreatedInFormat7(Topic topic) {
+        Format7From from = format7From;
+        return from != null && topic.created() >= from.position();
+    }
+
     private void fetch(Consumer<Optional<Failure>> onOutcome) {
         source.ask(
                 next,
@@ -142,6 +150,7 @@ public final class TopicFollower {
             end = page.end();
             nextEpoch = page.nextEpoch();
             rebased = page.rebased();
+            format7From = page.format7From();
         }
     }
 

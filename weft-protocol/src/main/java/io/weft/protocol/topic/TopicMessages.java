@@ -144,5 +144,9 @@ public final class TopicMessages {
             long dropped,
             long end,
             long nextEpoch,
-            @Added @Nullable Rebased rebased) {}
+            @Added @Nullable Rebased rebased,
+            @Added @Nullable Format7From format7From) {}
+
+    /** The log's end when the table of topics first had format 7. */
+    public record Format7From(long position) {}
 }
