@@ -35,10 +35,24 @@ A filler looks like a digest's rows, which clients of every release already pass
 All replicas thin by the same index, so a mistake would destroy every copy at once. That is why the epochs must add up to the tally, which the shards gave separately, and the kept records must add up to it again.
 For the same reason a trimmed batch is never dropped: a backup or a cut that is still being copied may need it. A segment whose first epoch has been trimmed is left as it is, and soon goes.
 
+## What 0.6 stored
+
+| Option | Verdict |
+| --- | --- |
+| Count old segments whole until they are trimmed | The first landing did. A log that was full of conflicts would lose its messages as soon as somebody set a limit |
+| Count none of them | Not built. The limit would then bound nothing for a whole cycle, and disks would fill |
+| Each broker reads the epochs for its own | Not built. Every broker would read the whole index |
+| **The leader reads the epochs once** | Chosen. Until it has, a segment counts whole, as it did, except that a pinned one counts for nothing |
+
+No shard's count confirms a recount. In its place, the last slice that it finds for a segment must end at the segment's mark.
+
+A recount cannot tell a trimmed batch from a dead one, so here trimmed ones are dropped too. Only a backup or a cut from before that trim could want them, so it waits for those to end.
+
 ## Wrong guesses
 
 - A new broker compares the first record of some copies with the other holders', to see whether its folder is this cluster's. A thinned first record would have made it refuse its own folder.
 - A standby closes a segment when it arrives, before the cut that tallies it. Its old tally and the old epochs would have agreed, and dropped live batches. So only a segment whose mark lies in the log may be thinned.
+- A standby's brokers append what they fetch, fillers and all, and can thin nothing before the cut has loaded. A new standby with the primary's disks never finished. It now takes wasteful segments as a repair does.
 - A promotion's hole belongs to no shard, so a follower of all buckets gets it without bytes. The first draft read them, and its test stopped the node.
 
 ## Costs

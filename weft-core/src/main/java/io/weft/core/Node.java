@@ -1,5 +1,6 @@
 package io.weft.core;
 
+import io.weft.core.catalog.Recount;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -128,7 +129,7 @@ public final class Node {
         LocalIndex epochs = IndexServer.start(host, agent);
         ArchiveServer archive = new ArchiveServer(host, agent, epochs, front.loop());
         LagService lags = new LagService(host, agent, epochs, archive);
-        Root root = roles.contains(Role.ROOT) ? startRoot(lags, onRoot) : null;
+        Root root = roles.contains(Role.ROOT) ? startRoot(epochs, lags, onRoot) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             List<Loop> lanes = Store.start(host, agent, pusher, epochs);
@@ -248,10 +249,10 @@ public final class Node {
         agent.depart(onDone);
     }
 
-    private Root startRoot(LagService lags, Consumer<Root> onRoot) {
+    private Root startRoot(LocalIndex epochs, LagService lags, Consumer<Root> onRoot) {
         Root root = new Root(host, agent);
         VoterPlace place = VoterPlace.of(host, root.loop());
-        root.addAll(each -> addParts(each, lags, place));
+        root.addAll(each -> addParts(each, epochs, lags, place));
         onRoot.accept(root);
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
@@ -265,7 +266,7 @@ public final class Node {
     }
 
     /** It must start nothing, since it is also used for a root that only previews a log. */
-    private void addParts(Root root, LagService lags, VoterPlace place) {
+    private void addParts(Root root, LocalIndex epochs, LagService lags, VoterPlace place) {
         Catalog catalog = root.add(
                 new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
@@ -296,7 +297,8 @@ public final class Node {
         root.add(new VoterPlaces(archive, place, root::voters));
         Trims trims = root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
-        root.add(new Standby(host, root, catalog, log, trims));
+        Standby standby = root.add(new Standby(host, root, catalog, log, trims));
+        catalog.recountBy(new Recount(host, epochs, log::firstEpoch, standby::pairing));
         BackupSource.addTo(root, catalog, archive);
     }
 

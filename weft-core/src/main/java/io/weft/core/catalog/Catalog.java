@@ -70,6 +70,7 @@ public final class Catalog implements RootPart {
     private final Retention retention;
     private final UncountedCopies uncounted;
     private final Pins pins;
+    private final SliceUses uses;
     private final Copies copies;
     private final CopyCensus census;
     private final CommitCopies commitCopies;
@@ -77,6 +78,8 @@ public final class Catalog implements RootPart {
     private final Losses losses;
     private final FreeSpace freeSpace;
     private final ExcessWatch excess;
+
+    private @Nullable Recount recount;
 
     /** What the leader's repair has found out. */
     private Predicate<Member> refusesCopies = broker -> false;
@@ -87,10 +90,11 @@ public final class Catalog implements RootPart {
         this.root = root;
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
-        this.tallies = new Tallies(root, closed, unclosed, deletions);
         this.retention = new Retention(root, closed);
         this.pins = new Pins(closed, retention);
         this.uncounted = new UncountedCopies(root, closed, retention);
+        this.tallies = new Tallies(root, closed, unclosed, deletions, uncounted);
+        this.uses = new SliceUses(root, unclosed, pins, tallies);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted, tallies);
         this.census = new CopyCensus(root, unclosed, copies);
         this.commitCopies = new CommitCopies(root, closed, copies, pins);
@@ -98,6 +102,11 @@ public final class Catalog implements RootPart {
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.excess = new ExcessWatch(root, closed, retention, freeSpace);
         this.losses = new Losses(root, closed, unclosed, copies, uncounted);
+    }
+
+    /** Has its leaders make old tallies exact. */
+    public void recountBy(Recount work) {
+        recount = work;
     }
 
     public Retention retention() {
@@ -214,6 +223,7 @@ public final class Catalog implements RootPart {
         copies.register(requests);
         surplus.register(requests);
         uncounted.register(requests);
+        tallies.register(requests);
         retention.register(requests);
     }
 
@@ -239,48 +249,15 @@ public final class Catalog implements RootPart {
         if (stored != null && !isOpen(stored.segment())) {
             return new Failure(Failure.Code.NOT_FOUND, "the slice's segment has been closed");
         }
-        for (int i = 0; i < slice.segments(); i++) {
-            long segment = slice.segment(i);
-            int use = slice.segmentEnd(i);
-            if (!isOpen(segment) && !((use >= 0 || use == SegmentUses.UNPIN) && pins.has(segment))) {
-                return new Failure(Failure.Code.FENCED, "the slice refers to closed segment " + segment);
-            }
-        }
-        return null;
+        return uses.check(slice);
     }
 
     @Override
     public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
-        for (int i = 0; i < slice.segments(); i++) {
-            use(slice, i, grant);
-        }
+        uses.apply(slice, grant);
         RecordRef stored = slice.stored();
         if (stored != null) {
             reference(stored, grant.epoch());
-        }
-    }
-
-    private void use(Proposal slice, int number, Propose.Grant grant) {
-        long segment = slice.segment(number);
-        int use = slice.segmentEnd(number);
-        if (use == SegmentUses.PIN) {
-            pins.pin(segment);
-        } else if (use == SegmentUses.UNPIN) {
-            pins.unpin(segment);
-        } else if (use < 0) {
-            unclosed.order(segment, SegmentUses.stagedEnd(use), Long.MIN_VALUE, 0, Tally.NO_EPOCH);
-        } else {
-            long lastPosition = grant.firstPosition() + slice.messages() - 1;
-            boolean isTallied = slice.hasOrderedBytes() && root.view().hasFormat(7);
-            int bytes = isTallied ? slice.orderedBytes(number) : 0;
-            if (!isOpen(segment)) {
-                pins.raiseMark(segment, lastPosition);
-                tallies.addToPinned(segment, bytes, isTallied ? grant.epoch() : Tally.INEXACT);
-            } else if (isTallied) {
-                unclosed.order(segment, use, lastPosition, bytes, grant.epoch());
-            } else {
-                unclosed.reference(segment, use, lastPosition);
-            }
         }
     }
 
@@ -387,6 +364,9 @@ public final class Catalog implements RootPart {
         freeSpace.beginTerm(new PinWatch(leadership, pins, retention, NodeSettings.address(settings))::onReport);
         new RetentionClock(leadership, root, retention.clockMs()).start();
         new RackWatch(leadership, root).start();
+        if (recount != null) {
+            recount.lead(leadership, root, tallies);
+        }
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention, commitCopies::awaited);
         refusesCopies = repairs::refusesCopies;
         excess.beginTerm(repairs::isSettled);

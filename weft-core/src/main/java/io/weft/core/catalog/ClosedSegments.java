@@ -53,6 +53,7 @@ final class ClosedSegments {
     private LongConsumer onChanged = segment -> {};
     private long pageBytes;
     private long rows;
+    private long inexact;
 
     ClosedSegments() {
         for (int i = 0; i < byMark.length; i++) {
@@ -122,6 +123,11 @@ final class ClosedSegments {
         SegmentPage page = page(segment);
         int cell = cell(page, segment);
         return new Tally(segment, page.orderedBytes[cell], page.firstEpochs[cell]);
+    }
+
+    /** How many segments of batches have no exact tally. */
+    long inexact() {
+        return inexact;
     }
 
     void setTally(Tally tally) {
@@ -359,6 +365,7 @@ final class ClosedSegments {
     void load(ByteBuf in) {
         pages.clear();
         rows = 0;
+        inexact = 0;
         pageBytes = 0;
         groups.clear();
         batchBytes.clear();
@@ -405,6 +412,7 @@ final class ClosedSegments {
     private void count(long segment, long sign) {
         SegmentPage page = page(segment);
         if (page.kinds[cell(page, segment)] == Kind.BATCHES.ordinal()) {
+            inexact += page.firstEpochs[cell(page, segment)] == Tally.INEXACT ? sign : 0;
             for (Holder holder : holdersInFull(segment)) {
                 (holder.uncounted() || mark(segment) == Closed.PINNED ? uncountedBytes : batchBytes)
                         .addTo(holder.node(), sign * keptBytes(segment));

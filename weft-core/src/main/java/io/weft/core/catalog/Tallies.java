@@ -1,5 +1,15 @@
 package io.weft.core.catalog;
 
+import io.weft.core.root.Requests;
+import io.weft.core.history.Rollback;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Partner;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import org.jspecify.annotations.Nullable;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -17,12 +27,61 @@ final class Tallies {
     private final ClosedSegments closed;
     private final UnclosedSegments unclosed;
     private final RecentDeletions deletions;
+    private final UncountedCopies uncounted;
 
-    Tallies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, RecentDeletions deletions) {
+    /** What a {@link Recount} has found. */
+    @Tag(0x7A11E507)
+    record SetTallies(List<Tally> tallies) implements Request<Done>, Upgrade.Format7 {}
+
+    Tallies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, RecentDeletions deletions, UncountedCopies uncounted) {
+        this.uncounted = uncounted;
         this.deletions = deletions;
         this.root = root;
         this.closed = closed;
         this.unclosed = unclosed;
+    }
+
+    void register(Requests requests) {
+        requests.command(SetTallies.class, command -> {
+            command.tallies.stream()
+                    .filter(tally -> mayRecount() && isInexact(tally.segment()))
+                    .forEach(this::set);
+            return new Done();
+        });
+    }
+
+    /** A standby gets its tallies from the primary. After a recovery the epochs do not name all that is needed, until that is trimmed. */
+    boolean mayRecount() {
+        ClusterView view = root.view();
+        return view.hasFormat(7)
+                && !Partner.isReadOnly(view)
+                && Rollback.in(view) == null
+                && GivenUp.of(view).segments().length == 0;
+    }
+
+    /** How many closed ones are. */
+    long inexact() {
+        return closed.inexact();
+    }
+
+    /** False for a segment that has gone. */
+    boolean isInexact(long segment) {
+        return (unclosed.contains(segment) || closed.holders(segment) != null)
+                && !of(segment).isExact();
+    }
+
+    @Nullable
+    Closed closedOrNull(long segment) {
+        return closed.holders(segment) == null ? null : closed.get(segment);
+    }
+
+    /** No epoch names a recovery's substitutes. This goes through the whole catalog. */
+    LongStream toRecount() {
+        LongStream open = root.view().unclosedSegments().values().stream()
+                .filter(info -> info.kind() == Kind.BATCHES)
+                .mapToLong(SegmentInfo::id);
+        return LongStream.concat(closedBatches(), open)
+                .filter(segment -> isInexact(segment) && !uncounted.hasSubstitutes(segment));
     }
 
     /** The segment must exist. */

@@ -47,8 +47,12 @@ final class UncountedCopies {
         }
     }
 
+    boolean hasSubstitutes(long segment) {
+        return substitutes.contains(segment);
+    }
+
     boolean isExempt(long segment) {
-        return substitutes.contains(segment) || closed.isOutlived(segment);
+        return hasSubstitutes(segment) || closed.isOutlived(segment);
     }
 
     /** For a closed segment whose holders have been listed anew. */

@@ -60,6 +60,16 @@ public final class Granted extends SliceCursor {
         return true;
     }
 
+    /** The same for the slices in which a shard has ordered batches. A promotion's hole is of no shard. */
+    public boolean nextWithBatches() {
+        while (next()) {
+            if (messages() > 0 && overlaps(0, Integer.MAX_VALUE)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The batches of the current slice, whose bytes must be at hand. Each call begins the same cursor anew. */
     public SliceEntries entries() {
         if (entries == null) {

@@ -41,7 +41,7 @@ public final class SegmentUses {
             orderedBytes.add(0);
         }
         orderedEnds.set(at, Math.max(orderedEnds.getInt(at), batch.offset + batch.length));
-        orderedBytes.set(at, orderedBytes.getInt(at) + batch.length + batch.digest.rowsBytes());
+        orderedBytes.set(at, orderedBytes.getInt(at) + batch.storedBytes());
     }
 
     public void stage(OrderedBatch batch) {

@@ -53,7 +53,7 @@ final class OrderedPlaces {
     private void add(OrderedBatch batch) {
         starts.set(batch.offset >>> BIT_SHIFT);
         starts.set((batch.offset - batch.digest.rowsBytes()) >>> BIT_SHIFT);
-        foundBytes += batch.length + batch.digest.rowsBytes();
+        foundBytes += batch.storedBytes();
     }
 
     private static final class Search implements EpochSource.Listener {
@@ -76,11 +76,8 @@ final class OrderedPlaces {
         public void onEpoch(Epoch epoch) {
             begin(epoch.number());
             slice.start(epoch);
-            while (slice.next()) {
-                // A promotion's hole is of no shard, and comes without its bytes.
-                if (slice.messages() > 0 && slice.overlaps(0, Buckets.COUNT)) {
-                    add(slice.entries());
-                }
+            while (slice.nextWithBatches()) {
+                add(slice.entries());
             }
             if (epoch.endPosition() > lastPosition) {
                 end();

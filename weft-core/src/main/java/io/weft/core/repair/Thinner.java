@@ -81,6 +81,11 @@ public final class Thinner {
         this.freedBytes = host.metrics().counter("weft.store.thinned.bytes");
     }
 
+    /** Whether a copy of so many bytes is thinned even while the disks have room. */
+    public static boolean isGainful(int storedBytes, int orderedBytes) {
+        return storedBytes - orderedBytes >= Math.max(Disk.BLOCK_BYTES, storedBytes / DEAD_SHARE);
+    }
+
     /** Hears of a listed copy that may have dead bytes. The scrub brings it up again in each round. */
     public void onWasteful(Tally tally) {
         if (deadBytes(tally) >= Disk.BLOCK_BYTES) {
@@ -124,7 +129,7 @@ public final class Thinner {
                 .sorted(Comparator.comparingLong(Tally::firstEpoch))
                 .toList();
         List<Tally> gainful = all.stream()
-                .filter(tally -> deadBytes(tally) * (DEAD_SHARE - 1) >= tally.bytes())
+                .filter(tally -> isGainful(manager.listed().storedBytes(tally.segment()), tally.bytes()))
                 .toList();
         List<OrderedPlaces> due = new ArrayList<>();
         long bytes = 0;

@@ -1,5 +1,8 @@
 package io.weft.core.standby;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.weft.core.repair.Thinner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -87,6 +90,9 @@ final class SegmentCopier {
     /** Each broker's last order of this wave to make a copy again. They take turns, since it refuses one beside a large one. */
     private final Map<Member, CompletableFuture<Done>> rebuilds = new HashMap<>();
 
+    /** The present cut's tallies. */
+    private final Long2IntMap orderedBytes = new Long2IntOpenHashMap();
+
     private long bytesLeft;
     private boolean wasFull;
 
@@ -116,6 +122,8 @@ final class SegmentCopier {
         Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
         Function<Row, Source> sources = sourcesAt(site, cut.brokers());
         wasFull = false;
+        orderedBytes.clear();
+        cut.tallies().forEach(tally -> orderedBytes.put(tally.segment(), tally.bytes()));
         return copy(cut.rows(), sources).thenCompose(copied -> replaceLost(cut.rows(), sources));
     }
 
@@ -297,6 +305,9 @@ final class SegmentCopier {
                 ? Math.floorMod(segment.id() >> Records.LANE_BITS, LANES)
                 : StoreMessages.SYSTEM_LANE;
         SegmentReceiver.Receive receive = receive(broker, row, source);
+        if (mayRebuild && isNewAndWasteful(row)) {
+            return rebuild(broker, receive, false);
+        }
         return call(broker, lane, receive, segment).exceptionallyCompose(thrown -> {
             if (!mayRebuild || Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
                 return failedFuture(thrown);
@@ -305,6 +316,16 @@ final class SegmentCopier {
             }
             return rebuild(broker, receive, false);
         });
+    }
+
+    /** Appends would store its fillers at their full length, and nothing could thin them before the cut has loaded. */
+    private boolean isNewAndWasteful(Row row) {
+        Closed segment = row.segment();
+        int ordered = orderedBytes.getOrDefault(segment.id(), segment.length());
+        return row.isClosed()
+                && segment.mark() != Closed.PINNED
+                && segments.arrivedBytes(segment.id()) == 0
+                && Thinner.isGainful(segment.length(), ordered);
     }
 
     private SegmentReceiver.Receive receive(Member broker, Row row, Source source) {

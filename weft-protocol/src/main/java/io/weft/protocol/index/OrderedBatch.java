@@ -8,4 +8,9 @@ public class OrderedBatch {
     public int length;
     public int messages;
     public int tag;
+
+    /** What it takes in its segment, with its digest's rows. */
+    public int storedBytes() {
+        return length + digest.rowsBytes();
+    }
 }

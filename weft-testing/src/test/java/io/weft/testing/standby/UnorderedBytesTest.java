@@ -1,5 +1,7 @@
 package io.weft.testing.standby;
 
+import java.util.Map;
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +70,25 @@ class UnorderedBytesTest {
         sites.world.run(ofSeconds(20));
 
         assertThat(sites.readAll(sites.west)).hasSize(300);
+    }
+
+    @Test
+    void aNewStandbyNeedsRoomOnlyForWhatHasPositions() {
+        Stream.of(sites.east, sites.west)
+                .forEach(site -> site.set("segment.bytes", "512KiB").set("disk.reserved.bytes", "8MiB"));
+        sites.east.start();
+        weft = sites.client(sites.east);
+        sites.east.await(weft.admin().topics().create("claims", Map.of("conditional", "true")));
+        for (int call = 0; call < 1_000; call++) {
+            sites.east.await(weft.publishIf("claims", new byte[] {(byte) (call / 10)}, 0, new byte[50_000]));
+        }
+        sites.world.run(ofSeconds(30));
+
+        sites.west.machines().forEach(node -> node.disk().setCapacity(32 << 20));
+        sites.west.start();
+        sites.awaitCaughtUp(sites.west);
+
+        assertThat(sites.readAll(sites.west)).hasSize(100).isEqualTo(sites.readAll(sites.east));
     }
 
     private void start() {

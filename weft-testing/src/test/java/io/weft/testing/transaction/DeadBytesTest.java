@@ -1,5 +1,7 @@
 package io.weft.testing.transaction;
 
+import java.io.IOException;
+import io.weft.testing.formats.StoredCluster;
 import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches that never get a position, beside plain ones: they trim nothing, and their room comes back. */
 class DeadBytesTest {
-    private final Desk desk = new Desk();
     private final List<String> orders = new ArrayList<>();
+    private Desk desk = new Desk();
     private Publisher publisher;
 
     @ParameterizedTest
@@ -76,6 +78,41 @@ class DeadBytesTest {
 
         assertAllRead(keys);
         assertThat(desk.storedBatchBytes()).isLessThan(300_000);
+    }
+
+    /** With a trim, the first segments have batches that no epoch names any more. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatFormat6StoredIsCountedAgainAndThinnedOut(boolean trims) throws IOException {
+        desk = new Desk(StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0beb6ea7.zip"))));
+        desk.cluster.set("segment.bytes", "128KiB");
+        desk.cluster.machines().forEach(node -> node.speakRelease(6));
+        desk.restartAll();
+        desk.reconnect();
+        long end = desk.cluster.status().end();
+        prepare().compete(30, 5_000);
+        Transaction aborted = begin("aborted");
+        Transaction committed = begin("committed");
+        for (int turn = 0; turn < 100; turn++) {
+            committed.publish("out", new byte[100]);
+            stageBeside(aborted, 1, 20_000);
+        }
+        desk.run(30_000);
+        long start = trims ? desk.await(desk.weft.admin().trim(end + 21)) : desk.cluster.status().start();
+        desk.run(30_000);
+        assertThat(desk.cluster.node(1).format()).isEqualTo(6);
+
+        desk.cluster.machines().forEach(node -> node.speakRelease(7));
+        desk.restartAll();
+        desk.run(10_000);
+        desk.await(desk.weft.admin().changeSettings(Map.of("retention.bytes", "768KiB")));
+        desk.await(aborted.abortAsync());
+        desk.await(committed.commitAsync());
+        desk.run(20_000);
+
+        assertThat(desk.cluster.node(1).format()).isEqualTo(7);
+        assertThat(desk.log(start)).hasSize((int) (end + 260 - start));
+        assertThat(desk.storedBatchBytes()).isLessThan(800_000);
     }
 
     @Test
@@ -203,6 +240,10 @@ class DeadBytesTest {
 
     private DeadBytesTest start() {
         desk.start();
+        return prepare();
+    }
+
+    private DeadBytesTest prepare() {
         publisher = desk.await(desk.weft.publisher().openAsync());
         desk.await(desk.weft.admin().topics().create("claims", Map.of("conditional", "true")));
         return this;
