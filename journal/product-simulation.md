@@ -47,6 +47,9 @@ Three more faults were put back, and the twelve seeds missed them. Their patches
 | [A trim overtakes a fetch](bugs/kafka-fetch-overtaken-by-trim-skips.md) | `PlaceSearch` leaves out `checkNotOvertaken` | It needs a trim within one search |
 | [A group that read the log misses tombstones](bugs/archive-group-that-read-the-log-misses-tombstones.md) | `PassedFloors.tombstones` ignores that the log was read | Not traced |
 
+It missed that [aborted and conflicting batches trim the log](dead-bytes.md), because it made too few. Seeds from 64000 make several times as many bytes of those as of others, and three of the build's four fail on 0beb6ea7.
+A first version with batches of up to 40 KB passed there: each filled a segment of its own, or lay beyond its last live batch.
+
 ## New bugs that it found
 
 About 260 runs of 165 seeds, on code that changed meanwhile, gave five: [wrong offsets in a file](bugs/model-file-gets-wrong-offsets.md), [a seek that accepts later losses](bugs/model-seek-accepts-later-loss.md),

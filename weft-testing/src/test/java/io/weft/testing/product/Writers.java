@@ -84,7 +84,7 @@ final class Writers {
     void contend(byte[] value) {
         String topic = TopicOperator.CONDITIONAL;
         ledger.messages.descendingMap().values().stream()
-                .filter(last -> last.topic().equals(topic) && !quiet.contains(topic))
+                .filter(last -> last.topic().equals(topic) && !quiet.contains(topic) && unanswered < 100)
                 .findFirst()
                 .ifPresent(last -> send(
                         new Sent(ledger.end(), topic, last.key(), last.pin(), value, stage.world.nowNs()),

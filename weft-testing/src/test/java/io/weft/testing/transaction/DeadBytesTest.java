@@ -54,14 +54,14 @@ class DeadBytesTest {
         Transaction committed = begin("committed");
         for (int turn = 0; turn < 100; turn++) {
             committed.publish("out", new byte[1_000]);
-            stageBeside(aborted, 1, 20_000);
+            stageBeside(aborted, 3, 5_000);
         }
 
         desk.await(aborted.abortAsync());
         desk.await(committed.commitAsync());
         desk.run(20_000);
 
-        assertThat(desk.log(0)).hasSize(200);
+        assertThat(desk.log(0)).hasSize(400);
         assertThat(desk.storedBatchBytes()).isLessThan(500_000);
         desk.publishKilobytes(2_000);
         desk.cluster.awaitStatus("ordered bytes still trim", report -> report.start() > 0);
