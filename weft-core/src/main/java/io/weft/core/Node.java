@@ -1,6 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.catalog.Recount;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -17,6 +16,7 @@ import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
 import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.Recount;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.context.ClusterSettings;

@@ -174,8 +174,9 @@ public final class Store {
         new RepairHeadroom(cluster, copies, manager, managerDisk).start(host.settings());
         new RoomReporter(cluster, copies, manager, managerDisk, host.background()).start();
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
-        manager.onWasteful(new Thinner(host, loop, copies, manager, checker, epochs, managerDisk)::onWasteful);
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
+        manager.onWasteful(
+                new Thinner(host, loop, copies, manager, scrubber, checker, epochs, managerDisk)::onWasteful);
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));
         copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange, onSuspect);
         Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk, bulkDisk);

@@ -9,7 +9,6 @@ import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
-import io.weft.core.epoch.SegmentUses;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;

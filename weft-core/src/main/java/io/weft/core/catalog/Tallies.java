@@ -1,22 +1,22 @@
 package io.weft.core.catalog;
 
-import io.weft.core.root.Requests;
+import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.history.Rollback;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
-import org.jspecify.annotations.Nullable;
-import io.weft.core.catalog.CatalogMessages.Closed;
-import io.weft.core.root.RootState;
-import io.weft.core.segment.SegmentInfo.Kind;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Tally} of each segment of batches, open or closed. Before format 7 every one is the whole segment. */
 final class Tallies {
@@ -33,7 +33,12 @@ final class Tallies {
     @Tag(0x7A11E507)
     record SetTallies(List<Tally> tallies) implements Request<Done>, Upgrade.Format7 {}
 
-    Tallies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, RecentDeletions deletions, UncountedCopies uncounted) {
+    Tallies(
+            RootState root,
+            ClosedSegments closed,
+            UnclosedSegments unclosed,
+            RecentDeletions deletions,
+            UncountedCopies uncounted) {
         this.uncounted = uncounted;
         this.deletions = deletions;
         this.root = root;

@@ -50,6 +50,7 @@ public final class Thinner {
     private final Loop loop;
     private final SegmentStore store;
     private final CopyManager manager;
+    private final Scrubber scrubber;
     private final CopyChecker checker;
     private final EpochSource epochs;
     private final DiskLoops managerDisk;
@@ -67,6 +68,7 @@ public final class Thinner {
             Loop loop,
             SegmentStore store,
             CopyManager manager,
+            Scrubber scrubber,
             CopyChecker checker,
             EpochSource epochs,
             DiskLoops managerDisk) {
@@ -74,6 +76,7 @@ public final class Thinner {
         this.loop = loop;
         this.store = store;
         this.manager = manager;
+        this.scrubber = scrubber;
         this.checker = checker;
         this.epochs = epochs;
         this.managerDisk = managerDisk;
@@ -177,10 +180,11 @@ public final class Thinner {
                 });
     }
 
+    /** The scrub has the copy repaired if it is damaged, and otherwise brings it up again. */
     private void onFailed(OrderedPlaces places, String cause) {
         if (manager.listed().get(places.segment.id()) != null) {
             LOG.warn("Cannot thin the copy of segment {}, and will try again: {}", places.segment.id(), cause);
-            loop.schedule(Times.LONG_CALL_NS, () -> manager.reconsider(places.segment.id()));
+            loop.schedule(Times.LONG_CALL_NS, () -> scrubber.suspect(places.segment.id()));
         }
     }
 

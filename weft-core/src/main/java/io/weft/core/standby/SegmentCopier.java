@@ -1,8 +1,5 @@
 package io.weft.core.standby;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import io.weft.core.repair.Thinner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +10,7 @@ import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Steps;
 import io.weft.core.membership.BrokerRoom;
+import io.weft.core.repair.Thinner;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -33,6 +31,8 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;

@@ -1,7 +1,5 @@
 package io.weft.testing.standby;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +10,9 @@ import io.weft.client.Weft;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a standby has copied counts for {@code retention.bytes} only as far as it has positions there. */

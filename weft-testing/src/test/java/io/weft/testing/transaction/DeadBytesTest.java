@@ -1,7 +1,5 @@
 package io.weft.testing.transaction;
 
-import java.io.IOException;
-import io.weft.testing.formats.StoredCluster;
 import static io.weft.testing.transaction.Desk.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +9,10 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Transaction;
 import io.weft.client.TransactionAbortedException;
+import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.recovery.Site;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,9 @@ class DeadBytesTest {
             stageBeside(aborted, 1, 20_000);
         }
         desk.run(30_000);
-        long start = trims ? desk.await(desk.weft.admin().trim(end + 21)) : desk.cluster.status().start();
+        long start = trims
+                ? desk.await(desk.weft.admin().trim(end + 21))
+                : desk.cluster.status().start();
         desk.run(30_000);
         assertThat(desk.cluster.node(1).format()).isEqualTo(6);
 
