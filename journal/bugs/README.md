@@ -63,6 +63,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [fixes-txn-kafka-transaction-and-deletion-wait-for-each-other](fixes-txn-kafka-transaction-and-deletion-wait-for-each-other.md) | A Kafka transaction and a topic's deletion waited for each other |
+| [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | A restarted Streams program waited for its own transaction |
 | [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |
 | [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |
 | [kafka-closed-producers-use-up-transactions-memory](kafka-closed-producers-use-up-transactions-memory.md) | Finished jobs with transactional ids of their own locked new producers out |

@@ -30,11 +30,20 @@ public final class TransactionAdmin {
      * meanwhile. A later one is never aborted in its place.
      */
     public CompletableFuture<Optional<OpenTransaction>> abort(String transactor) {
+        return abort(transactor, AbortCause.BY_ADMIN);
+    }
+
+    /**
+     * For Weft's own use: the same, with the cause that its program is told.
+     *
+     * @hidden
+     */
+    public CompletableFuture<Optional<OpenTransaction>> abort(String transactor, AbortCause cause) {
         return weft.ask(new ListTransactions(Buckets.ofName(transactor)))
                 .thenCompose(page -> page.transactions().stream()
                         .filter(open -> open.id().transactor().equals(transactor))
                         .findAny()
-                        .map(open -> abort(open, AbortCause.BY_ADMIN))
+                        .map(open -> abort(open, cause))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
     }
 

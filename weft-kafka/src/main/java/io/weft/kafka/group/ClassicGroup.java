@@ -126,6 +126,7 @@ final class ClassicGroup {
             }
             member = new ClassicMember(ids.next(generation), terms, loop.nowNs());
             member.sinceNs = caller.connectedNs();
+            member.newcomerOf = caller.principal().id();
             member.predecessor = replaced == null ? "" : replaced.id;
             members.add(member);
         }
@@ -434,7 +435,7 @@ final class ClassicGroup {
             return;
         }
         state = State.STABLE;
-        handOver.onAssigned(roster);
+        handOver.onAssigned(roster, members.all());
         handOver.check(this::answerSyncs);
         answerSyncs();
     }

@@ -23,6 +23,10 @@ final class ClassicMember {
     boolean resumed;
     /** Whether a request has named it. Until then its join may be one that its client had given up. */
     boolean hasUsedId;
+    /** The user that it joined as, until its first assignment has been made. */
+    @Nullable
+    Long newcomerOf;
+
     /** See {@link HandOver}. */
     boolean waitsByItself;
     /** The id that its instance had here when it came, if any. */

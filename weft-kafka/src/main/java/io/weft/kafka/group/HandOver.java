@@ -7,6 +7,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Software;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ final class HandOver {
 
     /** What {@link OrphanedTasks#find} has last said of this roster, or null. */
     private @Nullable Set<String> orphaned;
+
+    /** The users of the members that have not been told of any task yet, by their ids. */
+    private final Map<String, Long> newcomers = new HashMap<>();
 
     private GroupRoster last;
     private boolean mayHold;
@@ -62,7 +67,14 @@ final class HandOver {
     }
 
     /** For a roster that has been stored, and so follows all offsets of earlier generations. */
-    void onAssigned(GroupRoster next) {
+    void onAssigned(GroupRoster next, Collection<ClassicMember> members) {
+        newcomers.keySet().retainAll(members.stream().map(member -> member.id).collect(Collectors.toSet()));
+        for (ClassicMember member : members) {
+            if (member.newcomerOf != null && next.protocol().equals(OrphanedTasks.PROTOCOL)) {
+                newcomers.put(member.id, member.newcomerOf);
+            }
+            member.newcomerOf = null;
+        }
         if (mayHold) {
             Map<String, Set<String>> before = new HashMap<>();
             last.seats().forEach(seat -> before.put(seat.id(), last.partitions(seat.assignment())));
@@ -97,11 +109,12 @@ final class HandOver {
         asking = true;
         GroupRoster askedIn = last;
         CompletableFuture<Set<String>> tasks =
-                Set.of().equals(orphaned) ? completedFuture(Set.of()) : orphans.find(last);
+                Set.of().equals(orphaned) ? completedFuture(Set.of()) : orphans.find(last, newcomers);
         tasks.thenCompose(found -> register.read()).whenComplete((stored, thrown) -> {
             asking = false;
             if (thrown == null && askedIn == last) {
                 orphaned = tasks.join();
+                newcomers.clear();
                 Set<String> held = Offsets.pending(stored);
                 moved.retainAll(held);
                 estates.forEach(estate -> estate.held.retainAll(held));

@@ -5,12 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.client.Gateway;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.transaction.ProducerMessages.ListProducers;
 import io.weft.protocol.transaction.ProducerMessages.ListedProducer;
 import io.weft.protocol.transaction.ProducerMessages.Phase;
 import io.weft.protocol.wire.Request;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -46,11 +50,21 @@ final class OrphanedTasks {
         this.prefix = group + "-";
     }
 
-    /** The numbers of those tasks' partitions, each after a slash, as the names of partitions end. */
-    CompletableFuture<Set<String>> find(GroupRoster roster) {
+    /**
+     * The numbers of those tasks' partitions, each after a slash, as the names of partitions end.
+     *
+     * @param newcomers the users of the members that have no task yet, by their ids. What their threads left open in an earlier run is
+     *     aborted. They would do that themselves, but only after the assignment that waits for it
+     */
+    CompletableFuture<Set<String>> find(GroupRoster roster, Map<String, Long> newcomers) {
+        Map<String, Long> restarted = new HashMap<>();
+        roster.seats().stream()
+                .filter(seat -> newcomers.containsKey(seat.id()))
+                .forEach(seat -> processAndThread(seat)
+                        .forEach(thread -> restarted.put(prefix + thread, newcomers.get(seat.id()))));
         Set<String> members =
                 roster.seats().stream().flatMap(OrphanedTasks::processAndThread).collect(Collectors.toSet());
-        return find(0, members, new HashSet<>())
+        return find(0, members, restarted, new HashSet<>())
                 .exceptionallyCompose(
                         thrown -> String.valueOf(thrown.getMessage()).contains(Request.TOO_NEW.message())
                                 ? completedFuture(Set.of()) // The cluster has no transactions yet.
@@ -61,7 +75,8 @@ final class OrphanedTasks {
         return partition.substring(partition.lastIndexOf('/'));
     }
 
-    private CompletableFuture<Set<String>> find(int bucket, Set<String> members, Set<String> found) {
+    private CompletableFuture<Set<String>> find(
+            int bucket, Set<String> members, Map<String, Long> restarted, Set<String> found) {
         if (bucket >= Buckets.COUNT) {
             return completedFuture(found);
         }
@@ -73,7 +88,14 @@ final class OrphanedTasks {
                             && stream.partition().startsWith(prefix)
                             && stream.partition().contains("-changelog/"))
                     .forEach(stream -> found.add(numberOf(stream.partition())));
-            return find(page.endBucket(), members, found);
+            CompletableFuture<?>[] aborts = page.producers().stream()
+                    .filter(producer -> producer.phase() == Phase.OPEN)
+                    .map(ListedProducer::claim)
+                    .filter(claim -> Objects.equals(restarted.get(claim.name()), claim.principal()))
+                    .map(claim -> weft.admin().transactions().abort(claim.name(), AbortCause.REOPENED))
+                    .toArray(CompletableFuture<?>[]::new);
+            return CompletableFuture.allOf(aborts)
+                    .thenCompose(done -> find(page.endBucket(), members, restarted, found));
         });
     }
 

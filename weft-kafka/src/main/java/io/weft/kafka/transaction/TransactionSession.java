@@ -29,6 +29,7 @@ import io.weft.protocol.transaction.TransactionMessages;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +187,7 @@ public final class TransactionSession {
                 request.v3AndBelowProducerEpoch());
         AddPartitionsToTxnResponseData response = new AddPartitionsToTxnResponseData();
         List<AddPartitionsToTxnPartitionResult> allowed = new ArrayList<>();
+        Set<String> unknown = new HashSet<>();
         boolean refused = false;
         for (AddPartitionsToTxnTopic topic : request.v3AndBelowTopics()) {
             AddPartitionsToTxnTopicResult ofTopic = new AddPartitionsToTxnTopicResult().setName(topic.name());
@@ -199,12 +201,15 @@ public final class TransactionSession {
                 refused |= error != Errors.NONE;
                 if (error == Errors.NONE) {
                     allowed.add(result);
+                } else if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topics.partitions(topic.name()) <= 0) {
+                    unknown.add(topic.name());
                 }
             }
         }
         if (refused) {
             allowed.forEach(result -> result.setPartitionErrorCode(Errors.OPERATION_NOT_ATTEMPTED.code()));
-            return completedFuture(response);
+            return DeletedOutputs.askFor(weft, claim, caller.principal().name(), unknown)
+                    .thenApply(asked -> response);
         }
         List<String> partitions = request.v3AndBelowTopics().stream()
                 .flatMap(topic -> topic.partitions().stream().map(index -> topic.name() + "/" + index))

@@ -78,6 +78,19 @@ class AbortedProducersTest {
     }
 
     @Test
+    void addingAPartitionBringsBackOnlyATopicThatTheTransactionHasWritten() {
+        stageAndDeleteOld();
+        desk.await(desk.weft.admin().topics().delete(IN.topic()));
+        desk.run(1_000);
+
+        assertThat(desk.errorOf(line, producer.add(IN))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(desk.repeat(line, producer.add(OLD))).isEqualTo(Errors.NONE);
+
+        desk.make(line, producer.end(true));
+        assertThat(desk.await(desk.weft.topicsAsync())).containsExactly("old", "out");
+    }
+
+    @Test
     void aGroupsDeletionWaitsForATransactionThatHasOffsetsThere() {
         desk.make(desk.toGroup(), send(producer, 0, "one"), producer.offset(GROUP, IN, 1));
 

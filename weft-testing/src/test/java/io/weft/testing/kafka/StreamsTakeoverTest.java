@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,11 +72,34 @@ class StreamsTakeoverTest {
         assertThat(assigned).isCompletedWithValueMatching(answer -> answer.error() == Errors.NONE);
     }
 
+    @Test
+    void aThreadThatStartsAgainDoesNotWaitForItsOwnTransaction() {
+        stage(new TopicPartition(CHANGELOG, 0));
+        desk.make(desk.toGroup(), firstThread.offset(GROUP, IN, 1));
+
+        JoinGroupResponseData restarted = join(1);
+        CompletableFuture<Answer> assigned = sync(restarted);
+        desk.run(2_000);
+
+        assertThat(assigned).isCompletedWithValueMatching(answer -> answer.error() == Errors.NONE);
+        assertThat(desk.errorOf(desk.connect(1), firstThread.end(true))).isEqualTo(Errors.PRODUCER_FENCED);
+        assertThat(desk.committed()).isEqualTo(-1L);
+
+        firstThread = desk.open(firstThread.name());
+        stage(new TopicPartition(CHANGELOG, 0));
+        desk.await(sync(join(1, restarted.memberId())));
+        desk.make(desk.connect(1), firstThread.end(true));
+    }
+
     private void stage(TopicPartition partition) {
         desk.make(desk.connect(1), firstThread.produce(partition, 0, new SimpleRecord(0, new byte[1])));
     }
 
     private JoinGroupResponseData join(int thread) {
+        return join(thread, "");
+    }
+
+    private JoinGroupResponseData join(int thread, String memberId) {
         ByteBuffer data = ByteBuffer.allocate(24)
                 .putInt(11)
                 .putInt(11)
@@ -84,6 +108,7 @@ class StreamsTakeoverTest {
                 .flip();
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId(GROUP)
+                .setMemberId(memberId)
                 .setSessionTimeoutMs(60_000)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
         request.protocols()
