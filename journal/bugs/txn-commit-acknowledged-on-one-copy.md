@@ -14,3 +14,5 @@ A transaction whose commit is kept waiting does not time out, since Spring and F
 **Test.** `WaitingCommitsTest`.
 
 **Cost.** One question to the root for a commit that has a batch in a closed segment, and nothing for the others. After a broker's loss, commits with batches there wait for a copy of those segments. It needs format 7.
+
+`weft bench transactions --workers 8`, with three nodes and the client on four cores of a very busy machine, gave 338, 154 and 285 commits a second on 0.6. In turn with those, a build with this round's fixes gave 145, 243 and 327. The noise is larger than any difference.
