@@ -75,3 +75,8 @@ def jars(release: str) -> Path:
         run("mvn", "-B", "-q", "-f", HERE / "pom.xml", f"-Drelease={release}", f"-DoutputDirectory={folder}",
             "dependency:copy-dependencies")
     return folder
+
+
+def fetch_kafkajs() -> None:
+    if not (FETCHED / "node_modules/kafkajs").exists():
+        run("npm", "install", "--prefix", FETCHED, "--ignore-scripts", "--no-audit", "--no-fund", "kafkajs@2.2.4")
