@@ -34,10 +34,15 @@ On an old connection the batch may be the held copy of one whose repeat was answ
 **A wrong guess:** that kafkajs could be refused there like the others. One part of its send is then staged, so the send must fail, and after that abort the staged part is the one that goes back. The two would take turns for ever.
 So its batch is taken, and any other connection that continues the stream in that transaction aborts it.
 
+**Two more, which an independent test found.** After that abort the stream stayed where the late copy had left it, and kafkajs's true sequence was a gap for good. So after an abort it may now begin at any sequence.
+And a connection's age says nothing if its first request is the batch, as kafkajs's is, since a proxy accepts before it connects. Such a connection opens an unused stream only if the partition is added, and stays unproven.
+It may continue a used one: with one batch in flight, what it gave up lies behind all that was staged since. The added partitions had been soft state, and are now stored, or a takeover would shut kafkajs out.
+
 **What it costs.** If a connection fails before the first answer in a partition's first transaction after an abort, with several batches staged, that transaction is aborted too.
 Java's producer asks the shard for each added partition once it has aborted in its epoch, with no wait for a disk.
 
 **What it does not cover.** A client that adds a partition, sends nothing to it, and commits, or that skips the sequence of a batch whose outcome it does not know. Neither can be told from a timely run without refusing it.
+Nor a kafkajs program that commits although a send has failed: as on Kafka, that send may yet land, in its next transaction.
 
 ## Ends
 

@@ -111,6 +111,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [txn-finished-after-async-abort](txn-finished-after-async-abort.md) | After an aborted `commitAsync()`, `isFinished()` was still true |
 | [client-streams-reset-emits-no-windows](client-streams-reset-emits-no-windows.md) | After Kafka's reset tool, Streams read all its input again and emitted no window |
 | [client-group-tool-fails-after-topic-deleted](client-group-tool-fails-after-topic-deleted.md) | `kafka-consumer-groups` failed on a group that had read a deleted topic |
+| [fixes-txn-kafkajs-late-batch-on-new-connection](fixes-txn-kafkajs-late-batch-on-new-connection.md) | An aborted kafkajs record was committed if its connection reached the listener late |
+| [fixes-txn-kafkajs-late-copy-ends-partition-for-good](fixes-txn-kafkajs-late-copy-ends-partition-for-good.md) | After one delayed batch, a kafkajs producer could never write to its partition again |
 
 ## Fixed in 0.6
 

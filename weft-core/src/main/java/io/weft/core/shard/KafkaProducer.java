@@ -71,7 +71,7 @@ final class KafkaProducer {
         @Nullable
         Unproven unproven;
 
-        /** Soft state: the last transaction to which the producer has added the partition. It is kept only after an abort. */
+        /** The last transaction to which the producer has added the partition. It is kept only while that is unused since an abort. */
         long addedIn = -1;
 
         Stream(String partition) {
@@ -90,7 +90,7 @@ final class KafkaProducer {
     /**
      * A stream's first batch in a transaction, if that may be a {@linkplain LateBatches late one}.
      *
-     * @param rewound whether the stream went back to its sequence
+     * @param rewound whether the stream was moved to its sequence, or to that of its last transaction's first
      */
     @Sized
     record Unproven(long transaction, int sequence, long digest, boolean rewound) {}
@@ -103,7 +103,7 @@ final class KafkaProducer {
             long number,
             int staged,
             boolean idleSinceAbort,
-            @Added @Nullable Unproven unproven) {}
+            @Added @Nullable Unproven unproven, @Added long addedIn) {}
 
     /** @param soundFrom the epoch after the last that was overruled. Release 0.6 did not say */
     @Sized
@@ -176,7 +176,7 @@ final class KafkaProducer {
                         each.number,
                         each.staged,
                         each.idleSinceAbort,
-                        each.unproven))
+                        each.unproven, each.addedIn))
                 .toList();
         return new Saved(
                 streams,
@@ -197,6 +197,7 @@ final class KafkaProducer {
             stream.staged = each.staged;
             stream.idleSinceAbort = each.idleSinceAbort;
             stream.unproven = each.unproven;
+            stream.addedIn = each.addedIn;
         }
         groups.addAll(saved.groups);
         LongStream.of(saved.tickets).forEach(tickets::add);

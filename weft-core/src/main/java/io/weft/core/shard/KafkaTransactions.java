@@ -115,11 +115,13 @@ final class KafkaTransactions {
                 producer.beganIn = transactor.number;
                 if (request.partitions().isEmpty()) {
                     producer.offsets.onAnnounced();
-                } else if (producer.aborts > 0) {
-                    request.partitions().forEach(partition -> noteAdded(transactor, partition));
+                } else if (producer.aborts > 0 && cluster.view().hasFormat(7) && !slices.isShortOfSpace()) {
+                    noteAdded(transactor, request.partitions());
                 }
-            } else if (request.records() && !producer.begun && !transactor.open) {
+            } else if (request.records()
+                    && ((!producer.begun && !transactor.open) || (producer.aborts > 0 && !request.partitions().isEmpty()))) {
                 // It would hide from an abort that the last transaction was committed, and the other way round.
+                // Or it would let a late batch in.
                 reply.send(stale(transactor, transactor.endedNs));
                 return;
             }
@@ -313,18 +315,20 @@ final class KafkaTransactions {
                 : Verdict.UNKNOWN;
     }
 
-    /** A partition that has no stream yet gets one, so that its memory is counted. Without room it is left out. */
-    private void noteAdded(Transactor transactor, String partition) {
-        KafkaProducer.Stream stream = transactor.requireProducer().stream(partition);
-        if (stream == null && !slices.isShortOfSpace() && hasRoomForStream(transactor, partition)) {
-            stream = journal.openStream(
-                    transactor,
-                    partition,
-                    Math.max(0, transactor.requireProducer().parked.sequence(partition)),
-                    null);
+    /** A partition that has no stream yet gets one. Without room it is left out. */
+    private void noteAdded(Transactor transactor, List<String> partitions) {
+        List<String> awaited = new ArrayList<>();
+        for (String partition : partitions) {
+            KafkaProducer.Stream stream = transactor.requireProducer().stream(partition);
+            if (stream == null && hasRoomForStream(transactor, partition)) {
+                stream = journal.openStream(transactor, partition, Math.max(0, transactor.requireProducer().parked.sequence(partition)), null);
+            }
+            if (stream != null && late.isUnused(stream) && stream.addedIn != transactor.number) {
+                awaited.add(partition);
+            }
         }
-        if (stream != null) {
-            stream.addedIn = transactor.number;
+        if (!awaited.isEmpty()) {
+            journal.record(transactor, new TransactorChange.PartitionsAdded(transactor.epoch(), awaited));
         }
     }
 

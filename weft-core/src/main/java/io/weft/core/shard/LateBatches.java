@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the batches that a Kafka producer has given up out of its later transactions, and refuses none of its others for that.
  *
- * <p>A connection that is younger than the last abort carries no such batch. On an older one, a partition's first batch since the abort is
+ * <p>A connection that is younger than the last abort carries no such batch, if its client began by awaiting an answer. On any other, a partition's first batch since the abort is
  * taken if the producer has added that partition to its transaction. The producer then has a batch of its own for it, with no higher
  * sequence than one that it gave up, and commits only once that is answered. So if the wrong one was taken, the right one shows it.
  * journal/kafka-late-requests.md has the reasoning.
@@ -35,42 +35,50 @@ final class LateBatches {
         KafkaProducer producer = transactor.requireProducer();
         KafkaProducer.Stream stream = producer.stream(request.partition());
         boolean isYoung = request.aborts() == producer.aborts;
+        boolean isUndated = opener != null && opener.isUndated() && producer.aborts > 0;
         if (stream == null || opener == null) {
-            return isYoung ? Finding.TIMELY : Finding.STALE;
+            return isYoung && !isUndated ? Finding.TIMELY : Finding.STALE;
         }
-        boolean isUnused = stream.idleSinceAbort || stream.sequence(rows) == 0;
+        boolean isUnused = isUnused(stream);
         boolean isOwner = opener.identity() == stream.identity && !isUnused;
-        int distance = opener.distanceFrom(stream.sequence(rows));
-        boolean isAwaited = isUnused
-                && stream.addedIn == transactor.number
-                && (distance == 0 || (distance < 0 && opener.renumbers()));
-        if (!isYoung && !isOwner && !isAwaited) {
+        boolean isAdded = stream.addedIn == transactor.number;
+        boolean isAwaited = isUnused && isAdded && (opener.renumbers() || opener.distanceFrom(stream.sequence(rows)) == 0);
+        // Such clients have one batch in flight, so one that they gave up lies behind all that was staged since the abort.
+        boolean isPlausible = isYoung && (!isUndated || !isUnused || isAdded);
+        if (!isPlausible && !isOwner && !isAwaited) {
             return Finding.STALE;
         } else if (contradicts(opener, isOwner, stream, transactor.number)) {
             return Finding.MIXED;
         }
-        return isYoung ? Finding.TIMELY : Finding.UNPROVEN;
+        return isYoung && !isUndated ? Finding.TIMELY : Finding.UNPROVEN;
     }
 
-    /** Where the stream goes on. After an abort, a producer uses the sequences again of what it has given up, even if that was staged. */
+    /** Whether it has had nothing since the producer's last abort. */
+    boolean isUnused(KafkaProducer.Stream stream) {
+        return stream.idleSinceAbort || stream.sequence(rows) == 0;
+    }
+
+    /**
+     * Where the stream goes on. After an abort, a producer uses the sequences again of what it has given up, even if that was staged. One
+     * that renumbers may also be ahead, if a late batch took the stream back in the aborted transaction.
+     */
     long nextSequence(KafkaProducer.@Nullable Stream stream, OpenStream request, @Nullable Opener opener) {
         long sequence = stream == null ? 0 : stream.sequence(rows);
         if (stream == null || !stream.idleSinceAbort) {
             return sequence;
         } else if (opener != null) {
-            return Math.max(0, sequence + Math.min(0, opener.distanceFrom(sequence)));
+            int distance = opener.distanceFrom(sequence);
+            return Math.max(0, sequence + (opener.renumbers() ? distance : Math.min(0, distance)));
         }
         return request.rewindTo() >= 0 ? Math.min(sequence, request.rewindTo()) : sequence;
     }
 
     /** What is remembered of a connection that is {@link Finding#UNPROVEN}. */
     KafkaProducer.@Nullable Unproven remembered(KafkaProducer.Stream stream, Opener opener, long transaction) {
-        long sequence = stream.sequence(rows);
-        if (stream.idleSinceAbort || sequence == 0) {
-            boolean rewound = opener.distanceFrom(sequence) < 0
-                    || (stream.unproven != null
-                            && stream.unproven.transaction() == transaction
-                            && stream.unproven.rewound());
+        if (isUnused(stream)) {
+            KafkaProducer.Unproven last = stream.unproven;
+            boolean rewound = opener.distanceFrom(stream.sequence(rows)) != 0
+                    || (last != null && last.rewound() && last.transaction() >= stream.number);
             return new KafkaProducer.Unproven(transaction, opener.sequence(), opener.digest(), rewound);
         }
         return stream.unproven;

@@ -49,6 +49,11 @@ sealed interface TransactorChange {
     @Tag(0x54A9D07B)
     record Begun(long epoch) implements TransactorChange {}
 
+    /** From format 7 on: a Kafka producer has added these streams' partitions to its transaction. See {@link LateBatches}. */
+    @Sized
+    @Tag(0x3E6A91C4)
+    record PartitionsAdded(long epoch, List<String> partitions) implements TransactorChange {}
+
     /** The offsets that a group holds under a ticket are a part of its transaction. See {@link LateOffsets#unproven}. */
     @Sized
     @Tag(0x62C8A13F)

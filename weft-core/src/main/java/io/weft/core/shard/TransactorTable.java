@@ -232,6 +232,8 @@ final class TransactorTable {
             producer.parkStreams(publishers);
             parked.forEach(stream -> removeRow(stream.identity));
             streams -= parked.size();
+        } else if (change instanceof TransactorChange.PartitionsAdded added) {
+            added.partitions().forEach(name -> Objects.requireNonNull(producer.stream(name)).addedIn = transactor.number);
         } else if (change instanceof TransactorChange.Begun) {
             producer.begun = true;
         } else if (change instanceof TransactorChange.Enlisted enlisted) {

@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.kafka.common.Software;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Gateway;
@@ -175,7 +176,7 @@ final class StagedSequence extends AppendQueue {
         dropPublisher();
         waiting = true;
         opens++;
-        Opener opener = new Opener(append.sequence, append.count(), mark(append), identity, renumbers);
+        Opener opener = new Opener(append.sequence, append.count(), mark(append), identity, renumbers, caller.software() == Software.PERHAPS_KAFKAJS);
         Gateway.ask(
                         context.weft(),
                         new OpenStream(
@@ -214,7 +215,7 @@ final class StagedSequence extends AppendQueue {
 
     /** Every client retries this refusal, and takes it to mean that nothing was written. */
     private void onStale(Append append, ProducerState state) {
-        if (age.isUnder(state.ageNs())) {
+        if (age.isUnder(state.ageNs()) && append.abortsBefore != state.aborts()) {
             aborts = state.aborts();
             append.abortsBefore = aborts;
             return;

@@ -130,9 +130,10 @@ public final class ProducerMessages {
      * @param digest of its records
      * @param identity the stream's, when this connection last opened it, or 0
      * @param renumbers whether its client gives the sequence of a batch that failed to the next
+     * @param isUndated whether its client may have sent it before the connection was accepted, as a proxy lets one that awaits no answer first
      */
     @Sized
-    public record Opener(int sequence, int messages, long digest, long identity, boolean renumbers) {
+    public record Opener(int sequence, int messages, long digest, long identity, boolean renumbers, @Added boolean isUndated) {
         /** How far it lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
         public int distanceFrom(long count) {
             return (sequence - (int) count) << 1 >> 1;

@@ -110,6 +110,51 @@ class LateBatchesTest {
         assertThat(desk.texts()).containsExactly("first", "one", "two");
     }
 
+    @Test
+    void kafkaJsGoesOnAfterALateCopyHasTakenItsStreamBack() {
+        Connection used = connect(Software.PERHAPS_KAFKAJS);
+        Connection left = abortAfterFirst(Software.PERHAPS_KAFKAJS);
+        desk.make(used, send(producer, 1, "second"));
+        desk.make(coordinator, producer.end(true), producer.add(OUT), producer.end(false), producer.add(OUT));
+        desk.make(left, send(producer, 0, "first"));
+        assertThat(desk.errorOf(connect(Software.PERHAPS_KAFKAJS), send(producer, 2, "third")))
+                .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+
+        desk.make(coordinator, producer.end(false), producer.add(OUT));
+        desk.make(used, send(producer, 2, "third"));
+
+        desk.make(coordinator, producer.end(true));
+        assertThat(desk.texts()).containsExactly("first", "second", "third");
+    }
+
+    /** A proxy accepts a connection before it makes its own. kafkajs asks for no versions first, and repeats a send behind the last. */
+    @Test
+    void aConnectionThatIsAcceptedLateIsNotYoungForKafkaJs() {
+        desk.make(coordinator, producer.add(OUT), producer.end(false), producer.add(OTHER));
+        desk.run(1_000);
+        Connection late = connect(Software.PERHAPS_KAFKAJS);
+
+        for (int copy = 0; copy < 3; copy++) {
+            assertThat(desk.errorOf(late, send(producer, 0, "aborted"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        }
+
+        desk.make(coordinator, producer.end(true));
+        assertThat(desk.texts()).isEmpty();
+    }
+
+    @Test
+    void kafkaJsGoesOnThroughRestartsAfterAnAbort() {
+        abortAfterFirst(Software.PERHAPS_KAFKAJS);
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            desk.run(5_000);
+            desk.restartAll();
+            desk.make(connect(Software.PERHAPS_KAFKAJS), send(producer, sequence, "next"));
+        }
+
+        assertThat(desk.repeat(desk.connect(1), producer.end(true))).isEqualTo(Errors.NONE);
+        assertThat(desk.texts()).containsExactly("first", "next", "next");
+    }
+
     /** librdkafka does so with a batch whose answer was lost, and that its abort has purged. */
     @Test
     void theSequenceOfAStagedBatchMayBeUsedAgainAfterItsAbort() {
