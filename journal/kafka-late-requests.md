@@ -56,8 +56,11 @@ The copy that they leave behind comes straight after an addition on its connecti
 A group's offsets are timely on the connection that brought its last, unless there was an abort since. Release 0.6 kept one connection for all groups, so a transaction for two was refused at each change.
 They are also timely if their connection's last answer is younger than the last change of that kind. A refusal is such an answer, and so admits the repeat, but only until the next change.
 
-The first offsets after an abort are taken as the first batch is. Each `AddOffsetsToTxn` announces one request. If more arrive than were announced, and the last is no repeat of the one before, a late one has taken a meant one's place, and the transaction is aborted.
-A count is needed, and not a flag, since kafkajs lets a program make two such calls at once.
+The first offsets after an abort are taken as the first batch is, if an `AddOffsetsToTxn` has announced some for their group. Their digest is stored. A second request on that connection proves it alive, since a client that gives one up leaves.
+Other offsets for that group on another connection abort the transaction, unless they are equal. So does a change of the group's coordinator between two calls of that one transaction.
+
+**A wrong guess:** that it is enough to count announcements against requests. [A repeated announcement left room for both](bugs/fixes-txn-late-offsets-join-after-repeated-announcement.md).
+The count remains only for kafkajs, which stays on a connection after a timeout, and never repeats an announcement by itself.
 
 | Option for ordering them | Why not |
 | --- | --- |

@@ -15,6 +15,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if its client repeats no refused call |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
+| [kafka-transactional-send-told-low-offset](kafka-transactional-send-told-low-offset.md) | A send in a Kafka transaction is told too low an offset if its partition is shared |
 | [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
 | [bare-kafka-offset-reads-another-history](bare-kafka-offset-reads-another-history.md) | After a restore, a Kafka offset with no leader epoch can skip records of the new history |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
@@ -113,6 +114,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [client-group-tool-fails-after-topic-deleted](client-group-tool-fails-after-topic-deleted.md) | `kafka-consumer-groups` failed on a group that had read a deleted topic |
 | [fixes-txn-kafkajs-late-batch-on-new-connection](fixes-txn-kafkajs-late-batch-on-new-connection.md) | An aborted kafkajs record was committed if its connection reached the listener late |
 | [fixes-txn-kafkajs-late-copy-ends-partition-for-good](fixes-txn-kafkajs-late-copy-ends-partition-for-good.md) | After one delayed batch, a kafkajs producer could never write to its partition again |
+| [fixes-txn-late-offsets-join-after-repeated-announcement](fixes-txn-late-offsets-join-after-repeated-announcement.md) | An aborted transaction's offsets were committed with the next, if that repeated its `AddOffsetsToTxn` |
 
 ## Fixed in 0.6
 

@@ -114,7 +114,7 @@ final class KafkaProducer {
             boolean begun,
             long aborts,
             boolean overruled,
-            @Added long unprovenOffsets,
+            @Added List<LateOffsets.Unproven> unprovenOffsets,
             @Added int soundFrom,
             @Added List<ParkedStreams.OfTopic> parked) {}
 
@@ -185,7 +185,7 @@ final class KafkaProducer {
                 begun,
                 aborts,
                 overruledIn >= 0,
-                offsets.unproven,
+                offsets.save(),
                 overruledIn + 1,
                 parked.all());
     }
@@ -203,7 +203,7 @@ final class KafkaProducer {
         LongStream.of(saved.tickets).forEach(tickets::add);
         begun = saved.begun;
         aborts = saved.aborts;
-        offsets.unproven = saved.unprovenOffsets;
+        saved.unprovenOffsets.forEach(each -> offsets.setUnproven(each.group(), each.digest()));
         int lastKnown = saved.soundFrom > 0 ? saved.soundFrom - 1 : named.epoch();
         overruledIn = saved.overruled ? lastKnown : -1;
         saved.parked.forEach(parked::put);

@@ -113,8 +113,8 @@ final class KafkaTransactions {
             if (request.number() == transactor.number) {
                 producer.beganNs = producer.beganIn == transactor.number ? producer.beganNs : loop.nowNs();
                 producer.beganIn = transactor.number;
-                if (request.partitions().isEmpty()) {
-                    producer.offsets.onAnnounced();
+                if (!request.group().isEmpty()) {
+                    producer.offsets.onAnnounced(request.group());
                 } else if (producer.aborts > 0 && cluster.view().hasFormat(7) && !slices.isShortOfSpace()) {
                     noteAdded(transactor, request.partitions());
                 }
@@ -196,7 +196,7 @@ final class KafkaTransactions {
                 journal.record(
                         transactor,
                         new TransactorChange.Enlisted(
-                                transactor.epoch(), request.group(), request.ticket(), producer.offsets.unproven));
+                                transactor.epoch(), request.group(), request.ticket(), producer.offsets.unproven(request.group())));
                 answer(reply, state(Verdict.DONE, transactor));
             }
         });

@@ -1,5 +1,10 @@
 package io.weft.core.shard;
 
+import java.util.List;
+import io.weft.protocol.wire.Sized;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import io.weft.core.shard.LateBatches.Finding;
 import io.weft.protocol.transaction.ProducerMessages.Offer;
 import io.weft.protocol.transaction.TransactionMessages;
@@ -11,11 +16,11 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  *
  * <p>A client that leaves a request behind repeats it on another connection, or aborts. So a group's offsets are timely on the connection
  * that brought its last, if there was no abort since. They are also timely if they were sent after the last such change. The first after an
- * abort are taken if the producer has announced some, and are checked as {@link LateBatches} checks a batch.
+ * abort are taken if the producer has announced some for that group. Its own must then come, and show whether those were they.
  */
 final class LateOffsets {
-    /** The digest of the open transaction's last offsets if its first may be late, or 0. */
-    long unproven;
+    /** By group, the digest of the open transaction's last offsets, while its first may have been late. */
+    private final Object2LongMap<String> unproven = new Object2LongLinkedOpenHashMap<>(0);
 
     /** By the hash of a group's name. Groups that share one take the connection from each other, which is safe. */
     private final Int2LongMap connections = new Int2LongOpenHashMap(0);
@@ -25,16 +30,38 @@ final class LateOffsets {
 
     private long changedNs = Long.MIN_VALUE;
 
-    /** How many more calls the producer has announced in the open transaction than it has brought. */
-    private int announced;
+    /** By group, how many more calls the producer has announced in the open transaction than it has brought. A repeat counts too. */
+    private final Object2IntOpenHashMap<String> announced = new Object2IntOpenHashMap<>(0);
+
+    @Sized
+    record Unproven(String group, long digest) {}
 
     /** Nothing has been offered in the epoch yet. */
     void onNewEpoch() {
         knowsAll = true;
     }
 
-    void onAnnounced() {
-        announced++;
+    void onAnnounced(String group) {
+        if (announced.size() < TransactionMessages.MAX_GROUPS || announced.containsKey(group)) {
+            announced.addTo(group, 1);
+        }
+    }
+
+    /** It is 0 if the group's offsets are proven. */
+    long unproven(String group) {
+        return unproven.getLong(group);
+    }
+
+    void setUnproven(String group, long digest) {
+        if (digest == 0) {
+            unproven.removeLong(group);
+        } else {
+            unproven.put(group, digest);
+        }
+    }
+
+    List<Unproven> save() {
+        return unproven.keySet().stream().map(group -> new Unproven(group, unproven(group))).toList();
     }
 
     void onAborted(long nowNs) {
@@ -43,8 +70,8 @@ final class LateOffsets {
     }
 
     void onEnded() {
-        unproven = 0;
-        announced = 0;
+        unproven.clear();
+        announced.clear();
     }
 
     /** When a connection last changed, by this owner's clock. It is different after each change. */
@@ -66,13 +93,19 @@ final class LateOffsets {
         boolean isOwner = isFrom(connection, offer.group());
         boolean isFirst = !connections.containsKey(offer.group().hashCode());
         boolean isTimely = isYoung || isOwner || (isFirst && knowsAll);
-        if (!isTimely && !(checks && isFirst && announced > 0)) {
+        boolean isAnnounced = announced.getInt(offer.group()) > 0;
+        long before = unproven(offer.group());
+        // A client that leaves a connection at a timeout shows by a second request there that the first was answered.
+        boolean follows = isOwner && (!offer.overlaps() || isAnnounced);
+        if (!isTimely && !(checks && isFirst && isAnnounced)) {
             return Finding.STALE;
-        } else if (unproven != 0 && announced == 0 && offer.digest() != unproven && (!isOwner || offer.overlaps())) {
+        } else if (before != 0 && offer.digest() != before && !follows) {
             return Finding.MIXED;
         }
-        announced = Math.max(0, announced - 1);
-        unproven = isTimely && unproven == 0 ? 0 : offer.digest();
+        if (isAnnounced) {
+            announced.addTo(offer.group(), -1);
+        }
+        setUnproven(offer.group(), !isTimely || (before != 0 && isOwner && offer.overlaps()) ? offer.digest() : 0);
         if (!isOwner) {
             if (isFirst && connections.size() == TransactionMessages.MAX_GROUPS) {
                 forget();

@@ -54,7 +54,7 @@ sealed interface TransactorChange {
     @Tag(0x3E6A91C4)
     record PartitionsAdded(long epoch, List<String> partitions) implements TransactorChange {}
 
-    /** The offsets that a group holds under a ticket are a part of its transaction. See {@link LateOffsets#unproven}. */
+    /** The offsets that a group holds under a ticket are a part of its transaction. See {@link LateOffsets#unproven(String)}. */
     @Sized
     @Tag(0x62C8A13F)
     record Enlisted(

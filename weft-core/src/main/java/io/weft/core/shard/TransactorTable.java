@@ -239,7 +239,7 @@ final class TransactorTable {
         } else if (change instanceof TransactorChange.Enlisted enlisted) {
             producer.groups.add(enlisted.group());
             producer.tickets.add(enlisted.ticket());
-            producer.offsets.unproven = enlisted.unproven();
+            producer.offsets.setUnproven(enlisted.group(), enlisted.unproven());
             transactor.open = true;
         } else {
             producer.aborts++;

@@ -214,7 +214,7 @@ public final class TransactionSession {
         List<String> partitions = request.v3AndBelowTopics().stream()
                 .flatMap(topic -> topic.partitions().stream().map(index -> topic.name() + "/" + index))
                 .toList();
-        return begin(caller, claim, partitions, true).thenApply(begun -> response);
+        return begin(caller, claim, partitions, "", true).thenApply(begun -> response);
     }
 
     private CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(
@@ -223,7 +223,7 @@ public final class TransactionSession {
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         KafkaCoordinator.check(caller, request.groupId());
         // kafkajs never repeats this one. Its offsets begin the transaction instead.
-        return begin(caller, claim, List.of(), caller.software() != Software.PERHAPS_KAFKAJS)
+        return begin(caller, claim, List.of(), request.groupId(), caller.software() != Software.PERHAPS_KAFKAJS)
                 .thenApply(begun -> new AddOffsetsToTxnResponseData());
     }
 
@@ -233,7 +233,7 @@ public final class TransactionSession {
      *
      * @param isRepeated whether the client sends it again if it is refused as stale. Otherwise such a one is answered, and not stored
      */
-    private CompletableFuture<Void> begin(Caller caller, Claim claim, List<String> partitions, boolean isRepeated) {
+    private CompletableFuture<Void> begin(Caller caller, Claim claim, List<String> partitions, String group, boolean isRepeated) {
         boolean isJava = caller.software() == Software.JAVA;
         Told known = toldOf(claim);
         if (isJava && known.begun && !known.hasAborted) {
@@ -242,14 +242,14 @@ public final class TransactionSession {
         long sentAfterNs = answeredNs;
         boolean isDated = isDated(caller);
         CompletableFuture<ProducerState> checked = ask(new CheckProducer(
-                        claim, !isJava, known.numberToBegin, partitions))
+                        claim, !isJava, known.numberToBegin, partitions, group))
                 .thenCompose(state -> {
                     boolean wasInVain = state.verdict() == Verdict.STALE
                             ? isDated
                             : state.verdict() == Verdict.DONE && current(state).number() != known.numberToBegin;
                     return wasInVain && isTimely(caller, state, sentAfterNs)
                             ? ask(new CheckProducer(
-                                    claim, !isJava, current(state).number(), partitions))
+                                    claim, !isJava, current(state).number(), partitions, group))
                             : completedFuture(state);
                 });
         return checked.thenAccept(state -> {

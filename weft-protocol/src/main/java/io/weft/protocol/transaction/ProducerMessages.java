@@ -101,14 +101,15 @@ public final class ProducerMessages {
      *
      * @param records whether that is stored. If not, nothing changes, and an answer that is no refusal may be out of date
      * @param number storing is stale unless this is the transaction's
-     * @param partitions those that the producer adds to the transaction with that number. With none, it announces offsets
+     * @param partitions those that the producer adds to the transaction with that number
+     * @param group the one for which it announces offsets there, or empty
      */
     @Tag(0x27D6A05E)
     public record CheckProducer(
             Claim claim,
             boolean records,
             long number,
-            @Added List<String> partitions) implements ProducerRequest<ProducerState> {}
+            @Added List<String> partitions, @Added String group) implements ProducerRequest<ProducerState> {}
 
     /**
      * Gives the producer's stream for a partition a new identity, which fences the one before.

@@ -82,6 +82,23 @@ class LateOffsetsTest {
     }
 
     @Test
+    void alsoIfTheAnnouncementWasRepeated() {
+        Connection left = abortAndAnnounce(Software.PERHAPS_LIBRDKAFKA);
+        desk.make(ends, producer.add(GROUP));
+        desk.make(left, producer.offset(GROUP, IN, 9));
+
+        assertNothingIsCommitted(connect(GROUP, Software.PERHAPS_LIBRDKAFKA));
+    }
+
+    @Test
+    void anotherGroupsAnnouncementAdmitsNone() {
+        Connection left = connect(GROUP, Software.PERHAPS_LIBRDKAFKA);
+        desk.make(ends, producer.add(GROUP), producer.end(false), producer.add("other"));
+
+        assertThat(desk.errorOf(left, producer.offset(GROUP, IN, 9))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    @Test
     void alsoOnTheSameConnectionOfKafkaJs() {
         Connection stalled = abortAndAnnounce(Software.PERHAPS_KAFKAJS);
         desk.make(stalled, producer.offset(GROUP, IN, 9));

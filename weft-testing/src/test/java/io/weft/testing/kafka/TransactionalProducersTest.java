@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.weft.testing.kafka.ProducerDesk.GROUP;
 import static io.weft.testing.kafka.ProducerDesk.IN;
 import static io.weft.testing.kafka.ProducerDesk.OUT;
@@ -75,6 +76,19 @@ class TransactionalProducersTest {
         desk.make(line, one.end(true));
         assertThat(desk.call(line, send(one, 3, "f")).offset()).isEqualTo(5);
         assertThat(desk.texts()).containsExactly("a", "b", "c", "d", "e");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/kafka-transactional-send-told-low-offset.md")
+    void aSendToASharedPartitionIsToldItsOffsetOrNone() {
+        ProducerEpoch one = desk.start().open("one");
+        ProducerEpoch other = desk.open("other");
+        Connection line = desk.connect(1);
+
+        long told = desk.call(line, send(one, 0, "second")).offset();
+        desk.make(line, send(other, 0, "first"), other.end(true), one.end(true));
+
+        assertThat(told).isIn(-1L, (long) desk.texts().indexOf("second"));
     }
 
     @Test
@@ -274,7 +288,7 @@ class TransactionalProducersTest {
         desk.cluster.clientMachine("user").actAs(new Writer(7));
         ProducerMessages.Claim forged = new ProducerMessages.Claim("t", 0, producer.id(), 0);
         assertThatThrownBy(() -> desk.await(Gateway.ask(
-                        desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0, List.of()))))
+                        desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0, List.of(), ""))))
                 .hasMessageContaining("only a Kafka listener");
     }
 

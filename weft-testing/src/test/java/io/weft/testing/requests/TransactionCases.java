@@ -72,7 +72,7 @@ final class TransactionCases {
                 o -> {
                     Claim unopened = new Claim(NAME, 0, ProducerMessages.NO_PRODUCER, -1);
                     ProducerState first = o.ask(new InitProducer(unopened, 0, 1, 0, 3_600_000));
-                    o.ask(new CheckProducer(producer(o), true, 0, List.of("orders/0")));
+                    o.ask(new CheckProducer(producer(o), true, 0, List.of("orders/0"), ""));
                     o.ask(new OpenStream(producer(o), "orders/0", 0, -1, null));
                     o.await(o.groups.commitOffsetsAsync(KAFKA_GROUP, 1, Map.of()));
                     hold(o, first.current(), 2);
@@ -81,7 +81,7 @@ final class TransactionCases {
                 },
                 o -> hold(
                         o,
-                        o.ask(new CheckProducer(producer(o), false, 0, List.of()))
+                        o.ask(new CheckProducer(producer(o), false, 0, List.of(), ""))
                                 .current(),
                         3));
     }
