@@ -56,8 +56,9 @@ The copy that they leave behind comes straight after an addition on its connecti
 A group's offsets are timely on the connection that brought its last, unless there was an abort since. Release 0.6 kept one connection for all groups, so a transaction for two was refused at each change.
 They are also timely if their connection's last answer is younger than the last change of that kind. A refusal is such an answer, and so admits the repeat, but only until the next change.
 
-The first offsets after an abort are taken as the first batch is, if an `AddOffsetsToTxn` has announced some for their group. Their digest is stored. A second request on that connection proves it alive, since a client that gives one up leaves.
-Other offsets for that group on another connection abort the transaction, unless they are equal. So does a change of the group's coordinator between two calls of that one transaction.
+The first offsets after an abort are taken as the first batch is, if an `AddOffsetsToTxn` has announced some for their group. The digest of their partitions is stored. A second request on that connection proves it alive, since a client that gives one up leaves.
+Other offsets for that group on another connection abort the transaction, unless they are for the same partitions, and so replace them. That can also meet two timely calls with a fault between them.
+A listener that does not coordinate the group refuses before it asks the shard. The random programs of `weft-kafka/interop/compare` showed the need: Java's client sends a second group's offsets to the first one's coordinator, which looked like a change of connection.
 
 **A wrong guess:** that it is enough to count announcements against requests. [A repeated announcement left room for both](bugs/fixes-txn-late-offsets-join-after-repeated-announcement.md).
 The count remains only for kafkajs, which stays on a connection after a timeout, and never repeats an announcement by itself.
@@ -68,3 +69,10 @@ The count remains only for kafkajs, which stays on a connection after a timeout,
 | **The transactor orders one producer's, and `CommitOrder` only hears of them** | Chosen. Another producer's late offsets count only if that one commits, and it does so only after their repeat |
 
 A plain commit on a connection that is older than a transaction's is refused only if it ends a silence. A member that commits in both ways nearly always has the older connection.
+
+## Against a Kafka broker
+
+`weft-kafka/interop/compare` runs seeded programs of sends, offsets for two groups, commits, aborts, new producers and rebalances on Kafka 4.4 and on Weft. Both must give the outcomes, records and offsets of a model.
+Seeds 1 to 3 pass with Java's client, librdkafka 2.13 and kafkajs, at 100 transactions each. On 0.6, with 40, librdkafka was fenced and kafkajs got `DUPLICATE_SEQUENCE_NUMBER`, and only Java's client passed.
+
+Two races are Kafka's alone, and the programs avoid them there. kafkajs does not repeat an `AddOffsetsToTxn` that meets the last transaction's markers. librdkafka once ended with `INVALID_TXN_STATE` at an abort with sends in flight.

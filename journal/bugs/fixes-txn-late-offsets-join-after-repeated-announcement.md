@@ -10,4 +10,4 @@
 
 **Test.** `LateOffsetsTest.alsoIfTheAnnouncementWasRepeated` and `anotherGroupsAnnouncementAdmitsNone`.
 
-**Cost.** The first transaction after an abort is aborted too, if it sends a group's offsets twice and loses its connection or its shard's owner in between.
+**Cost.** The first transaction after an abort is aborted too, if it sends a group's offsets twice, for different partitions, and loses its connection or its shard's owner in between.

@@ -36,7 +36,11 @@ final class Dispatcher {
         this.producer = producer;
         this.fetchHandler = fetchHandler;
         this.transactions = new TransactionSession(
-                lane.loop(), lane.producing().weft(), lane.control().topics, lane.control()::hold);
+                lane.loop(),
+                lane.producing().weft(),
+                lane.control().topics,
+                lane.control().listeners,
+                lane.control()::hold);
     }
 
     CompletableFuture<ByteBuf> answer(Caller caller, AbstractRequest request, Function<ApiMessage, ByteBuf> encode) {

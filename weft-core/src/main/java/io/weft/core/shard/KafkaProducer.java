@@ -103,7 +103,8 @@ final class KafkaProducer {
             long number,
             int staged,
             boolean idleSinceAbort,
-            @Added @Nullable Unproven unproven, @Added long addedIn) {}
+            @Added @Nullable Unproven unproven,
+            @Added long addedIn) {}
 
     /** @param soundFrom the epoch after the last that was overruled. Release 0.6 did not say */
     @Sized
@@ -176,7 +177,8 @@ final class KafkaProducer {
                         each.number,
                         each.staged,
                         each.idleSinceAbort,
-                        each.unproven, each.addedIn))
+                        each.unproven,
+                        each.addedIn))
                 .toList();
         return new Saved(
                 streams,

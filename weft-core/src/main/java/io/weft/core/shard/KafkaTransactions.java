@@ -119,7 +119,8 @@ final class KafkaTransactions {
                     noteAdded(transactor, request.partitions());
                 }
             } else if (request.records()
-                    && ((!producer.begun && !transactor.open) || (producer.aborts > 0 && !request.partitions().isEmpty()))) {
+                    && ((!producer.begun && !transactor.open)
+                            || (producer.aborts > 0 && !request.partitions().isEmpty()))) {
                 // It would hide from an abort that the last transaction was committed, and the other way round.
                 // Or it would let a late batch in.
                 reply.send(stale(transactor, transactor.endedNs));
@@ -196,7 +197,10 @@ final class KafkaTransactions {
                 journal.record(
                         transactor,
                         new TransactorChange.Enlisted(
-                                transactor.epoch(), request.group(), request.ticket(), producer.offsets.unproven(request.group())));
+                                transactor.epoch(),
+                                request.group(),
+                                request.ticket(),
+                                producer.offsets.unproven(request.group())));
                 answer(reply, state(Verdict.DONE, transactor));
             }
         });
@@ -321,7 +325,11 @@ final class KafkaTransactions {
         for (String partition : partitions) {
             KafkaProducer.Stream stream = transactor.requireProducer().stream(partition);
             if (stream == null && hasRoomForStream(transactor, partition)) {
-                stream = journal.openStream(transactor, partition, Math.max(0, transactor.requireProducer().parked.sequence(partition)), null);
+                stream = journal.openStream(
+                        transactor,
+                        partition,
+                        Math.max(0, transactor.requireProducer().parked.sequence(partition)),
+                        null);
             }
             if (stream != null && late.isUnused(stream) && stream.addedIn != transactor.number) {
                 awaited.add(partition);

@@ -42,8 +42,10 @@ final class LateBatches {
         boolean isUnused = isUnused(stream);
         boolean isOwner = opener.identity() == stream.identity && !isUnused;
         boolean isAdded = stream.addedIn == transactor.number;
-        boolean isAwaited = isUnused && isAdded && (opener.renumbers() || opener.distanceFrom(stream.sequence(rows)) == 0);
-        // Such clients have one batch in flight, so one that they gave up lies behind all that was staged since the abort.
+        boolean isAwaited =
+                isUnused && isAdded && (opener.renumbers() || opener.distanceFrom(stream.sequence(rows)) == 0);
+        // Such clients have one batch in flight, so one that they gave up lies behind all that was staged since the
+        // abort.
         boolean isPlausible = isYoung && (!isUndated || !isUnused || isAdded);
         if (!isPlausible && !isOwner && !isAwaited) {
             return Finding.STALE;

@@ -1,25 +1,25 @@
 package io.weft.core.shard;
 
-import java.util.List;
-import io.weft.protocol.wire.Sized;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import io.weft.core.shard.LateBatches.Finding;
 import io.weft.protocol.transaction.ProducerMessages.Offer;
 import io.weft.protocol.transaction.TransactionMessages;
+import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import java.util.List;
 
 /**
  * Tells one Kafka producer's offsets from those that it has given up or sent again, for one epoch. Only {@link #unproven} is durable.
  *
  * <p>A client that leaves a request behind repeats it on another connection, or aborts. So a group's offsets are timely on the connection
  * that brought its last, if there was no abort since. They are also timely if they were sent after the last such change. The first after an
- * abort are taken if the producer has announced some for that group. Its own must then come, and show whether those were they.
+ * abort are taken if the producer has announced some for that group. Its own must then come, and either replace those or abort the transaction.
  */
 final class LateOffsets {
-    /** By group, the digest of the open transaction's last offsets, while its first may have been late. */
+    /** By group, the digest of the partitions of the open transaction's last offsets, while its first may have been late. */
     private final Object2LongMap<String> unproven = new Object2LongLinkedOpenHashMap<>(0);
 
     /** By the hash of a group's name. Groups that share one take the connection from each other, which is safe. */
@@ -61,7 +61,9 @@ final class LateOffsets {
     }
 
     List<Unproven> save() {
-        return unproven.keySet().stream().map(group -> new Unproven(group, unproven(group))).toList();
+        return unproven.keySet().stream()
+                .map(group -> new Unproven(group, unproven(group)))
+                .toList();
     }
 
     void onAborted(long nowNs) {

@@ -233,7 +233,8 @@ final class TransactorTable {
             parked.forEach(stream -> removeRow(stream.identity));
             streams -= parked.size();
         } else if (change instanceof TransactorChange.PartitionsAdded added) {
-            added.partitions().forEach(name -> Objects.requireNonNull(producer.stream(name)).addedIn = transactor.number);
+            added.partitions()
+                    .forEach(name -> Objects.requireNonNull(producer.stream(name)).addedIn = transactor.number);
         } else if (change instanceof TransactorChange.Begun) {
             producer.begun = true;
         } else if (change instanceof TransactorChange.Enlisted enlisted) {

@@ -26,18 +26,13 @@ public final class TransactionalOffsets {
 
     private TransactionalOffsets() {}
 
-    /** The same in each try of a request, in whichever order it lists its partitions. It is never 0. */
+    /** Of its partitions, in whichever order. A request with the same digest replaces all of its offsets. It is never 0. */
     public static long digest(TxnOffsetCommitRequestData request) {
         long sum = 0;
         for (TxnOffsetCommitRequestTopic topic : request.topics()) {
             for (TxnOffsetCommitRequestPartition partition : topic.partitions()) {
-                String all = String.join(
-                        "\n",
-                        request.groupId(),
-                        topic.name(),
-                        partition.partitionIndex() + " " + partition.committedOffset(),
-                        partition.committedMetadata());
-                sum += UUID.nameUUIDFromBytes(all.getBytes(UTF_8)).getLeastSignificantBits();
+                String name = topic.name() + "/" + partition.partitionIndex();
+                sum += UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
             }
         }
         return sum | 1;

@@ -1,12 +1,12 @@
 package io.weft.kafka.produce;
 
-import io.weft.kafka.common.Software;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Gateway;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.ConnectionAge;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.transaction.ProducerMessages.Claim;
@@ -176,7 +176,13 @@ final class StagedSequence extends AppendQueue {
         dropPublisher();
         waiting = true;
         opens++;
-        Opener opener = new Opener(append.sequence, append.count(), mark(append), identity, renumbers, caller.software() == Software.PERHAPS_KAFKAJS);
+        Opener opener = new Opener(
+                append.sequence,
+                append.count(),
+                mark(append),
+                identity,
+                renumbers,
+                caller.software() == Software.PERHAPS_KAFKAJS);
         Gateway.ask(
                         context.weft(),
                         new OpenStream(

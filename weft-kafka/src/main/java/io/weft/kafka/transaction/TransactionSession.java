@@ -6,6 +6,7 @@ import io.weft.client.Gateway;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.common.Verdicts;
 import io.weft.kafka.group.KafkaCoordinator;
@@ -79,6 +80,7 @@ public final class TransactionSession {
     private final Loop loop;
     private final Weft weft;
     private final TopicTable topics;
+    private final Listeners listeners;
     private final Holder holder;
     private final Map<Claim, Told> told = new LinkedHashMap<>(0);
     private long connection;
@@ -109,10 +111,11 @@ public final class TransactionSession {
         boolean hasAborted;
     }
 
-    public TransactionSession(Loop loop, Weft weft, TopicTable topics, Holder holder) {
+    public TransactionSession(Loop loop, Weft weft, TopicTable topics, Listeners listeners, Holder holder) {
         this.loop = loop;
         this.weft = weft;
         this.topics = topics;
+        this.listeners = listeners;
         this.holder = holder;
         this.answeredNs = loop.nowNs();
     }
@@ -233,7 +236,8 @@ public final class TransactionSession {
      *
      * @param isRepeated whether the client sends it again if it is refused as stale. Otherwise such a one is answered, and not stored
      */
-    private CompletableFuture<Void> begin(Caller caller, Claim claim, List<String> partitions, String group, boolean isRepeated) {
+    private CompletableFuture<Void> begin(
+            Caller caller, Claim claim, List<String> partitions, String group, boolean isRepeated) {
         boolean isJava = caller.software() == Software.JAVA;
         Told known = toldOf(claim);
         if (isJava && known.begun && !known.hasAborted) {
@@ -272,6 +276,11 @@ public final class TransactionSession {
         Claim claim = Verdicts.claim(
                 caller.principal(), request.transactionalId(), request.producerId(), request.producerEpoch());
         KafkaCoordinator.check(caller, request.groupId());
+        if (!listeners.coordinates(request.groupId())) {
+            // Java's client tries its last group's coordinator first. The transactor must not take that for a change of
+            // connection.
+            throw Errors.NOT_COORDINATOR.exception();
+        }
         Told known = toldOf(claim);
         connection = connection == 0 ? random() : connection;
         long digest = TransactionalOffsets.digest(request);

@@ -109,7 +109,8 @@ public final class ProducerMessages {
             Claim claim,
             boolean records,
             long number,
-            @Added List<String> partitions, @Added String group) implements ProducerRequest<ProducerState> {}
+            @Added List<String> partitions,
+            @Added String group) implements ProducerRequest<ProducerState> {}
 
     /**
      * Gives the producer's stream for a partition a new identity, which fences the one before.
@@ -134,7 +135,13 @@ public final class ProducerMessages {
      * @param isUndated whether its client may have sent it before the connection was accepted, as a proxy lets one that awaits no answer first
      */
     @Sized
-    public record Opener(int sequence, int messages, long digest, long identity, boolean renumbers, @Added boolean isUndated) {
+    public record Opener(
+            int sequence,
+            int messages,
+            long digest,
+            long identity,
+            boolean renumbers,
+            @Added boolean isUndated) {
         /** How far it lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
         public int distanceFrom(long count) {
             return (sequence - (int) count) << 1 >> 1;
@@ -154,7 +161,7 @@ public final class ProducerMessages {
             @Added @Nullable Offer offer) implements ProducerRequest<ProducerState> {}
 
     /**
-     * @param digest of the group and its offsets, and never 0
+     * @param digest of the partitions that they are for, and never 0
      * @param turn that of a stale answer, if the offsets were sent after the time from which its age counts, or 0
      * @param overlaps whether their client goes on using a connection after it has given a request up
      */

@@ -91,6 +91,32 @@ class LateOffsetsTest {
     }
 
     @Test
+    void thoseForTheSamePartitionsAreReplaced() {
+        desk.make(abortAndAnnounce(Software.PERHAPS_LIBRDKAFKA), producer.offset(GROUP, IN, 9));
+
+        desk.make(connect(GROUP, Software.PERHAPS_LIBRDKAFKA), producer.offset(GROUP, IN, 5));
+
+        desk.make(ends, producer.end(true));
+        assertThat(desk.committed()).isEqualTo(5L);
+    }
+
+    @Test
+    void aTryAtTheWrongListenerIsNoChangeOfConnection() {
+        Connection used = abortAndAnnounce(Software.JAVA);
+        desk.make(used, producer.offset(GROUP, IN, 9));
+        desk.make(ends, producer.add(GROUP));
+
+        for (int node : desk.cluster.ids()) {
+            if (!desk.listener(node).coordinates(GROUP)) {
+                assertThat(desk.errorOf(desk.connect(node), producer.offset(GROUP, OUT, 1)))
+                        .isEqualTo(Errors.NOT_COORDINATOR);
+            }
+        }
+
+        desk.make(used, producer.offset(GROUP, OUT, 1), producer.end(true));
+    }
+
+    @Test
     void anotherGroupsAnnouncementAdmitsNone() {
         Connection left = connect(GROUP, Software.PERHAPS_LIBRDKAFKA);
         desk.make(ends, producer.add(GROUP), producer.end(false), producer.add("other"));

@@ -94,6 +94,7 @@ public final class SimTransactions {
                 context.loop(),
                 context.weft(),
                 context.topics(),
+                context.listeners(),
                 (sender, request, transaction, ticket) ->
                         Futures.on(context.loop(), () -> offsets.hold(sender, request, transaction, ticket)));
 

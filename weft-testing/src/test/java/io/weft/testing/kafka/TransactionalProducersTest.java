@@ -1,6 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.weft.testing.kafka.ProducerDesk.GROUP;
 import static io.weft.testing.kafka.ProducerDesk.IN;
 import static io.weft.testing.kafka.ProducerDesk.OUT;
@@ -32,6 +31,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Epochs, limits, forgetting, restores and upgrades of Kafka's transactional producers. */
 class TransactionalProducersTest {
@@ -288,7 +288,8 @@ class TransactionalProducersTest {
         desk.cluster.clientMachine("user").actAs(new Writer(7));
         ProducerMessages.Claim forged = new ProducerMessages.Claim("t", 0, producer.id(), 0);
         assertThatThrownBy(() -> desk.await(Gateway.ask(
-                        desk.cluster.client("user"), new ProducerMessages.CheckProducer(forged, false, 0, List.of(), ""))))
+                        desk.cluster.client("user"),
+                        new ProducerMessages.CheckProducer(forged, false, 0, List.of(), ""))))
                 .hasMessageContaining("only a Kafka listener");
     }
 
