@@ -58,3 +58,14 @@ It has a malformed value of each in their place. `CopiedSettingsTest` shows what
 | Test | Change | Why |
 | --- | --- | --- |
 | Two of `KafkaLateChangesTest` that need a deletion to pass at its first try | The listener learns of the topic before the connection opens, as in `KafkaTimelyChangesTest`. The assertions are the same | A creation that is learned within a silence now [refuses a client that retries](bugs/kafka-held-change-on-open-connection.md), also in the first second |
+
+## Forced trims of kept topics
+
+Two tests staged their loss by forcing a trim of messages that the object store had, which [loses nothing now](bugs/tools-forced-trim-empties-archived-topic.md). They take the store away instead, so offsets jump. Nobody else has checked that yet.
+
+| Test | What it asserts now |
+| --- | --- |
+| `KafkaArchiveTest.aForcedTrimInTheStoreMovesTheEarliestOffsetAndBoundsLagAndLoss` | The same, with the offsets after the jump |
+| `ArchivedCountsTest.aLossIsStillToldWhenTheFilesAroundItAreTidied` | The earliest offset after the jump, and for a lost offset `CORRUPT_MESSAGE`, which is the answer among renumbered records |
+
+The product simulation's `RootWatch` took any gap in the whole log's files above the log's start for a fault. It now accepts one that the root has recorded, if an operator has forced a trim that far, and excuses only the messages in it. Before, a forced trim excused all that a topic's own files lacked. Seeds and workload are the same.

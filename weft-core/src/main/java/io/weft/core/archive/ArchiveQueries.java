@@ -2,13 +2,17 @@ package io.weft.core.archive;
 
 import io.weft.core.archive.JobMessages.Damage;
 import io.weft.core.archive.JobMessages.JobInput;
+import io.weft.core.host.Settings;
 import io.weft.core.root.Refusal;
+import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the root tells jobs and readers of the archive's state. It changes nothing. */
 record ArchiveQueries(ArchiveRegistry archive) {
@@ -62,6 +66,24 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 archive.mending.lostPages());
     }
 
+    /** Null while the archive is not in use. */
+    Status.@Nullable Archive status(JobPlanner planner, Settings settings) {
+        ArchiveBounds bounds = ArchiveBounds.in(archive.root.view());
+        if (!bounds.inUse()) {
+            return null;
+        }
+        return new Status.Archive(
+                bounds.url(),
+                archive.root.view().start(),
+                Math.min(archive.root.end(), archive.trimLimit()),
+                archive.logBytes() + archive.kept.all().stream().mapToLong(KeptTopic::bytes).sum(),
+                planner.archivers(),
+                planner.problem(),
+                archive.holds.describe(),
+                archive.adoption.needsOriginal(),
+                StoreSettings.linesFor(bounds.url(), settings));
+    }
+
     Manifest.State describe(Manifest.AskManifest ask) {
         List<KeptTopic> named = ask.topics().stream()
                 .distinct()
@@ -75,6 +97,7 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 archive.hasWholeLog() ? archive.logEnd() : 0,
                 archive.root.view().start(),
                 named,
-                archive.mending.holes());
+                archive.mending.holes(),
+ archive.gaps.ranges());
     }
 }

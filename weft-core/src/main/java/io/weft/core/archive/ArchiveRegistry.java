@@ -29,7 +29,6 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.root.WayBack;
-import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Member;
@@ -37,6 +36,7 @@ import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Sized;
@@ -68,6 +68,7 @@ public final class ArchiveRegistry implements RootPart {
     final TidyClock tidyClock = new TidyClock(this);
     final Ownership ownership = new Ownership(this);
     final Adoption adoption = new Adoption(this);
+    final ForcedGaps gaps = new ForcedGaps(this);
     private final Settings settings;
 
     /** With an object store, the whole log's files reach up to here. */
@@ -89,7 +90,8 @@ public final class ArchiveRegistry implements RootPart {
             boolean hasObjects,
             KeptTopics.SavedKept kept,
             ManifestHead.SavedHead manifest,
-            Leases.SavedLeases leases) {}
+            Leases.SavedLeases leases,
+ @Added List<ForcedGaps.Gap> gaps) {}
 
     /** Only the status reads the settings. */
     public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics, Settings settings) {
@@ -114,6 +116,10 @@ public final class ArchiveRegistry implements RootPart {
     /** Whether it still lists objects of the cluster that it was restored from, even missing ones. */
     public boolean isAdopting() {
         return adoption.needsOriginal();
+    }
+
+    public ForcedGaps gaps() {
+        return gaps;
     }
 
     public ArchiveRepair mending() {
@@ -196,35 +202,9 @@ public final class ArchiveRegistry implements RootPart {
         leases.onLost(lost.id());
     }
 
-    /** From a command: the log begins at a position, or as near as the brokers have trimmed, whatever has not been copied. */
-    public void onForcedTrim(long position) {
-        tellPlanner(told -> told.onForcedTrim(position));
-        long to = Math.min(position, root.view().start());
-        if (to > Math.min(trimLimit(), kept.end())) {
-            leases.fence(lease -> lease.task().kind().copies());
-            kept.update(topic -> topic.end() < to ? topic.reaching(to).withLoss(to) : topic);
-            logEnd = Math.max(logEnd, to);
-            changeBounds(ArchiveBounds::withLoss);
-        }
-        moveLogStart(to);
-    }
-
     @Override
     public Status.@Nullable Archive archiveStatus() {
-        if (planner == null || !ArchiveBounds.in(root.view()).inUse()) {
-            return null;
-        }
-        long bytes = logBytes + kept.all().stream().mapToLong(KeptTopic::bytes).sum();
-        return new Status.Archive(
-                ArchiveBounds.in(root.view()).url(),
-                root.view().start(),
-                Math.min(root.end(), trimLimit()),
-                bytes,
-                planner.archivers(),
-                planner.problem(),
-                holds.describe(),
-                adoption.needsOriginal(),
-                StoreSettings.linesFor(ArchiveBounds.in(root.view()).url(), settings));
+        return planner == null ? null : new ArchiveQueries(this).status(planner, settings);
     }
 
     @Override
@@ -242,7 +222,7 @@ public final class ArchiveRegistry implements RootPart {
         Wire.write(
                 out,
                 Saved.class,
-                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save()));
+                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save(), gaps.save()));
     }
 
     @Override
@@ -255,6 +235,7 @@ public final class ArchiveRegistry implements RootPart {
         kept.load(saved.kept);
         manifest.load(saved.manifest);
         leases.load(saved.leases);
+        gaps.load(saved.gaps);
     }
 
     private long lastGeneration() {
@@ -266,6 +247,10 @@ public final class ArchiveRegistry implements RootPart {
         logBytes = bytes;
         logFirstEnd = 0;
         hasObjects |= bytes > 0;
+    }
+
+    void onLogSkipped(long end) {
+        logEnd = Math.max(logEnd, end);
     }
 
     long logBytes() {
@@ -333,6 +318,7 @@ public final class ArchiveRegistry implements RootPart {
                 .with(topic.settings())
                 .reaching(topic.commonFloor());
         kept.put(next);
+        gaps.passAll();
         if (old == null || old.eager() != next.eager()) {
             leases.fence(lease ->
                     lease.task().track().equals(next.copiedBy()) && lease.task().to() > next.end());
@@ -355,6 +341,7 @@ public final class ArchiveRegistry implements RootPart {
             manifest.garbage().clear();
             logEnd = root.view().start();
             changeBounds(bounds -> bounds.with(next, logEnd));
+            gaps.forgetPassed();
         }
         return new Done();
     }
@@ -416,6 +403,7 @@ public final class ArchiveRegistry implements RootPart {
             copied.files().forEach(file -> take(file, track));
             kept.copiedBy(track).toList().forEach(topic -> kept.put(topic.reaching(copied.to())));
             logEnd = track.kind() == Task.Kind.COPY_LOG ? copied.to() : logEnd;
+            gaps.passAll();
         }
     }
 
@@ -423,13 +411,18 @@ public final class ArchiveRegistry implements RootPart {
         KeptTopic topic = kept.find(file.series());
         if (track.kind() == Task.Kind.COPY_LOG) {
             logBytes += file.info().bytes();
-        } else if (topic != null && topic.copiedBy().equals(track)) {
+        } else if (topic != null && topic.copiedBy().equals(track) && isNew(file, topic)) {
             kept.put(topic.withFile(file.info().bytes()));
         } else {
             manifest.free(file.stored());
             return;
         }
         manifest.add(file);
+    }
+
+    /** A topic may have left the track and come back while the job ran, and then another track has copied that range. */
+    private boolean isNew(FileEntry file, KeptTopic topic) {
+        return file.info().to() > topic.end() || !root.view().hasFormat(7);
     }
 
     void remove(List<FileEntry> files, Consumer<StoredFile> free) {
@@ -468,11 +461,12 @@ public final class ArchiveRegistry implements RootPart {
         return new Done();
     }
 
-    private void moveLogStart(long position) {
+    void moveLogStart(long position) {
         ArchiveBounds bounds = ArchiveBounds.in(root.view());
         if (bounds.hasWholeLog() && position > bounds.start()) {
             changeBounds(old -> old.with(old.url(), position));
         }
+        gaps.forgetPassed();
     }
 
     void changeBounds(UnaryOperator<ArchiveBounds> change) {

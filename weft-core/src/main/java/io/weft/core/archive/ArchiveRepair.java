@@ -156,6 +156,7 @@ public final class ArchiveRepair implements RootPart {
         Arrays.stream(mend.unusedSegments).forEach(archive.catalog::delete);
         archive.catalog.retention().skipTo(mend.nextLocalStart);
         archive.kept.update(topic -> topic.reaching(ArchiveBounds.logStart(root.view())));
+        archive.gaps.passAll();
         if (!mend.isEmpty()) {
             archive.changeBounds(ArchiveBounds::withLoss);
         }

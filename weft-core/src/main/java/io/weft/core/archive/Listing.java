@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param localStart the first position on the brokers' disks
  * @param kept those of the read's topics that have files of their own
  * @param holes what recoveries have given up of the whole log's files
+ * @param gaps the {@link ForcedGaps}, unless the files are the topics' own
  */
 public record Listing(
         List<ArchiveFile> files,
@@ -19,7 +21,21 @@ public record Listing(
         long logStart,
         long localStart,
         List<KeptTopic> kept,
-        List<PositionRange> holes) {
+        List<PositionRange> holes,
+ List<PositionRange> gaps) {
+    /** For a reader that has come to a gap. It is told of its loss when the log's start has passed that. */
+    public static final Failure AT_GAP = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "a forced trim waits until the kept topics have been copied from the object store: if that takes long, see `weft status`");
+
+    /** Where the first gap begins that ends above a position, or the largest long. */
+    public long firstGapAfter(long position) {
+        return gaps.stream()
+                .filter(gap -> gap.end() > position)
+                .mapToLong(PositionRange::first)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /** The end of the hole in which a position lies, or else that position. Only the topics' own files have what lies between. */
     public long endOfHoleAt(long position) {
         return holes.stream()

@@ -56,14 +56,15 @@ public final class Manifest {
     @Tag(0x41C4B002)
     record AskManifest(List<String> topics) implements Request<State> {}
 
-    /** The whole log's files reach from {@code logStart} to {@code logEnd}, but for the holes that recoveries have left. */
+    /** The whole log's files reach from {@code logStart} to {@code logEnd}, but for the holes that recoveries have left, and the {@link ForcedGaps}. */
     record State(
             ManifestTree.Version version,
             long logStart,
             long logEnd,
             long localStart,
             List<KeptTopic> kept,
-            @Added List<PositionRange> holes) {}
+            @Added List<PositionRange> holes,
+ @Added List<PositionRange> gaps) {}
 
     public Manifest(Host host, Cluster cluster, Fetcher fetcher) {
         this.host = host;
@@ -95,7 +96,7 @@ public final class Manifest {
     public CompletableFuture<Listing> bounds(List<String> topics) {
         return ask(topics)
                 .thenApply(
-                        state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept, state.holes));
+                        state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept, state.holes, state.gaps));
     }
 
     /** Work for a position that the brokers have too does not wait for a silent store. {@code discard} gets a result that is too late. */
@@ -153,7 +154,7 @@ public final class Manifest {
                             .sorted(Comparator.comparingLong(file -> file.info().from()))
                             .map(this::open)
                             .toList();
-                    return new Listing(files, end, state.logStart, state.localStart, state.kept, state.holes);
+                    return new Listing(files, end, state.logStart, state.localStart, state.kept, state.holes, from < ownEnd ? List.of() : state.gaps);
                 });
     }
 

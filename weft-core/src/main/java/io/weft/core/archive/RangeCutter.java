@@ -93,12 +93,16 @@ final class RangeCutter {
         }
     }
 
-    /** A job counts the messages that it reads, so it must begin afresh after a hole in the whole log's files. */
+    /** A job counts the messages that it reads, so it must begin afresh after a hole in the whole log's files. It reads no gap. */
     private Optional<Task> range(long from, long wantedEnd) {
+        long beforeGaps = archive.gaps.ranges().stream()
+                .filter(gap -> gap.end() > from)
+                .mapToLong(PositionRange::first)
+                .reduce(wantedEnd, Math::min);
         long limit = archive.mending.holes().stream()
                 .mapToLong(PositionRange::end)
                 .filter(end -> end > from)
-                .reduce(wantedEnd, Math::min);
+                .reduce(beforeGaps, Math::min);
         return limit > from
                 ? Optional.of(new Task(track.kind(), track.series(), from, from + Math.min(positions, limit - from)))
                 : Optional.empty();

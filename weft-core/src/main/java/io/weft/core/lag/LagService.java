@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,11 @@ public final class LagService {
     /** Likewise the producers' part. */
     public CompletableFuture<Void> noteBatches(long from, long to, BooleanSupplier isWanted) {
         return onLoop(sources -> new TrimSurvey(sources, from, to, isWanted).noteBatches());
+    }
+
+    /** Likewise: names the topics that the index knows to have no message from their own positions up to {@code to}. */
+    public CompletableFuture<Void> findQuiet(Map<String, Long> from, long to, Consumer<String> onQuiet) {
+        return onLoop(sources -> new QuietTopics(sources.index(), from, to, onQuiet).find());
     }
 
     /** The work runs as a task of its own, so a bug in it escapes like any other, and does not pass for an outcome. */

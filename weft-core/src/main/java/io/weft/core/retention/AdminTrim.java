@@ -54,7 +54,9 @@ record AdminTrim(Cluster cluster, long position, PendingChange<Trimmed> change, 
 
     private void onWithdrawn(Withdrawn withdrawn) {
         if (position <= withdrawn.settledEnd()) {
-            change.finish(new Trimmed(withdrawn.start()));
+            // A forced trim that has freed the disks may wait for the object store, and is as good as done.
+            boolean hasFreedDisks = position <= cluster.view().start();
+            change.finish(new Trimmed(Math.max(withdrawn.start(), hasFreedDisks ? position : 0)));
         } else {
             change.fail(new Failure(
                     Failure.Code.INVALID,

@@ -90,6 +90,8 @@ final class Trimmer {
     /** When it first saw the admin's forced trim that is under way. */
     private long forcedSinceNs = Long.MAX_VALUE;
 
+    private @Nullable ForcedStep forcedStep;
+
     private boolean waiting;
 
     /** When buckets of a growing log last changed their indexers, or this leader began. */
@@ -179,7 +181,10 @@ final class Trimmer {
                 ? Math.min(forcedSinceNs, leadership.loop().nowNs())
                 : Long.MAX_VALUE;
         if (trims.forcedEnd() > start) {
-            forceOnceSampled(retention.reach(trims.forcedEnd()));
+            if (forcedStep == null || forcedStep.position <= start) {
+                forcedStep = new ForcedStep(trims, retention.reach(trims.forcedEnd()), leadership.loop().nowNs());
+            }
+            forceOnceSampled(forcedStep);
         } else if (mayPrepareAhead && trims.index.isTrimPointOutrun(due)) {
             dropTarget();
             submit(new PrepareTrim(0, true), done -> {});
@@ -237,12 +242,15 @@ final class Trimmer {
         }
     }
 
-    /** A sample at the log's end takes no read, and tells later which of Kafka's commits have lost nothing. So it is worth a moment. */
-    private void forceOnceSampled(long position) {
-        if (!trims.index.lacksSampleFrom(position) || leadership.loop().nowNs() - forcedSinceNs > DEFERRAL_NS) {
-            trim(position, true);
-        } else if (trims.index.wantedTrimPoint() < position) {
-            submit(new PrepareTrim(0, true), done -> {});
+    /** A sample at the log's end takes no read, and tells later which of Kafka's commits have lost nothing. So it is worth a moment, as the step's search is. */
+    private void forceOnceSampled(ForcedStep step) {
+        long nowNs = leadership.loop().nowNs();
+        if (trims.index.lacksSampleFrom(step.position) && nowNs - forcedSinceNs <= DEFERRAL_NS) {
+            if (trims.index.wantedTrimPoint() < step.position) {
+                submit(new PrepareTrim(0, true), done -> {});
+            }
+        } else if (!step.isSearching() || nowNs - step.begunNs > DEFERRAL_NS) {
+            trim(step.position, true, step.quiet());
         }
     }
 
@@ -300,11 +308,15 @@ final class Trimmer {
     }
 
     private void trim(long position, boolean forced) {
+        trim(position, forced, new long[0]);
+    }
+
+    private void trim(long position, boolean forced, long[] quiet) {
         long from = root.view().start();
         String cause = retention.causeOf(position);
         boolean isRequested = position <= RequestedTrim.positionIn(root.view());
         boolean uncounted = forced && !trims.isPrepared(position);
-        submit(new TrimLog(position, forced), trimmed -> {
+        submit(new TrimLog(position, forced, quiet), trimmed -> {
             if (trimmed.start() > from) {
                 dropTarget();
                 excess.onTrimmed();

@@ -61,9 +61,13 @@ public final class Trims implements RootPart {
     @Tag(0x3E6A19C7)
     record PrepareTrim(long position, @Added @Since(5) boolean atEnd) implements Request<Done>, Upgrade.Format4 {}
 
-    /** Moves the log's start, if that is due and either prepared or forced. */
+    /**
+ * Moves the log's start, if that is due and either prepared or forced.
+ *
+ * @param quiet in order, the series of the kept topics that are known to lose nothing by it
+ */
     @Tag(0x58D2B74F)
-    record TrimLog(long position, boolean forced) implements Request<Trimmed>, Upgrade.Format4 {}
+    record TrimLog(long position, boolean forced, @Added @Since(7) long[] quiet) implements Request<Trimmed>, Upgrade.Format4 {}
 
     /** Like {@link RequestedTrim.Declare}, for a trim that waits for no indexer. */
     @Tag(0x0C91F5A3)
@@ -202,7 +206,7 @@ public final class Trims implements RootPart {
     private Trimmed force(RequestForcedTrim command) {
         request(command.position);
         forcedEnd = Math.max(forcedEnd, command.position);
-        archive.onForcedTrim(command.position);
+        archive.gaps().onForcedTrim(command.position, new long[0]);
         return new Trimmed(ArchiveBounds.logStart(root.view()));
     }
 
@@ -223,7 +227,7 @@ public final class Trims implements RootPart {
         if ((command.forced || isPrepared(command.position))
                 && command.position <= Math.max(forcedEnd, archive.trimLimit())) {
             catalog.retention().trim(command.position);
-            archive.onForcedTrim(forcedEnd);
+            archive.gaps().onForcedTrim(forcedEnd, command.quiet);
         }
         return new Trimmed(root.view().start());
     }

@@ -1,6 +1,7 @@
 package io.weft.core.archive;
 
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,11 @@ public final class ArchiveCover {
     /** Up to where each kept topic has been copied. */
     public static Map<String, Long> copiedEnds(ArchiveRegistry archive) {
         return archive.kept.all().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::end));
+    }
+
+    /** What forced trims have taken above the log's start. */
+    public static List<PositionRange> forcedGaps(ArchiveRegistry archive) {
+        return archive.gaps.ranges();
     }
 
     /** Up to where no key of a topic repeats. */

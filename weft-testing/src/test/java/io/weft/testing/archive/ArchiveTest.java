@@ -256,6 +256,31 @@ class ArchiveTest {
                 .hasStackTraceContaining("TrimmedException");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"index.keys", "compact"})
+    void aSettingThatIsUndoneDuringASlowCopyDoublesNothing(String setting) {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.create("audit", KeptLog.FOR_EVER);
+        log.publish("audit", 100);
+        log.awaitArchive("the log is copied", archive -> archive.end() == 100);
+        log.world.objectStore().setUploadTime(Duration.ofSeconds(15));
+        log.weft.admin().trim(60);
+        log.world.run(Duration.ofSeconds(1));
+        log.world.objectStore().setUploadTime(Duration.ZERO);
+        log.send("audit", "later", 10);
+        log.flush();
+
+        log.set("audit", Map.of(setting, "true"));
+        log.world.run(Duration.ofSeconds(8));
+        assertThat(log.cluster.status().start()).isEqualTo(60);
+        log.set("audit", Map.of(setting, "false"));
+        long bytes = log.archive().bytes();
+        log.world.run(Duration.ofSeconds(20));
+
+        assertThat(log.archive().bytes()).isEqualTo(bytes);
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
     @Test
     void theLogsRetentionTimeExpiresTheStoresFilesAndNoOthers() {
         KeptLog log = new KeptLog(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Lag;
 import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import java.time.Duration;
@@ -159,15 +160,15 @@ class ArchivedCountsTest {
     }
 
     @Test
-    void aLossStaysOutOfRangeWhenTheFilesAroundItAreTidied() {
+    void aLossIsStillToldWhenTheFilesAroundItAreTidied() {
         start(true, KeptLog.FOR_EVER);
         overwrite(1);
         log.trimAll();
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
         overwrite(1);
         long lostTo = log.cluster.status().end();
-        log.publish("other", 8000);
-        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > lostTo);
         log.cluster.await(log.weft.admin().forceTrim(lostTo));
+        log.world.objectStore().refuse(null);
         for (int round = 0; round < 10; round++) {
             overwrite(1);
             log.trimAll();
@@ -175,8 +176,8 @@ class ArchivedCountsTest {
         log.set("t", COMPACT);
         settle();
 
-        assertThat(earliest()).isEqualTo(20);
-        assertThat(fetch(15).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(earliest()).isEqualTo(lostTo);
+        assertThat(fetch(15).error()).isEqualTo(Errors.CORRUPT_MESSAGE);
     }
 
     private void start(boolean hasObjectStore, Map<String, String> settings) {

@@ -166,21 +166,23 @@ class KafkaArchiveTest {
         log.cluster.await(log.weft.reader().topics("t").group("g").openAsync());
         log.publish("t", 100);
         log.trimAll();
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
         log.publish("t", 100);
         int earliest = positions().size();
+        log.cluster.await(log.weft.admin().forceTrim(200));
+        log.world.objectStore().refuse(null);
         log.publish("t", 8000);
         log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 200);
         log.world.run(Duration.ofSeconds(15));
-        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
-        log.cluster.await(log.weft.admin().forceTrim(200));
-        log.world.run(Duration.ofSeconds(1));
 
         assertThat(consume(0, earliest / 2)).hasSize(earliest / 2);
         assertThat(IntStream.range(earliest / 2, earliest))
                 .as("the lost offsets")
                 .allMatch(lost -> fetch(lost).error() == Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(earliest);
-        assertThat(consume(earliest)).hasSize(positions().size() - earliest);
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(200);
+        assertThat(consume(200, 200 + positions().size() - earliest, 200 - earliest))
+                .hasSize(positions().size() - earliest);
         assertThat(log.read("t")).hasSize(8100);
         Lag lag = log.lag("g");
         assertThat(List.of(lag.messages(), lag.exact(), lag.lost())).containsExactly(8200L, false, 200L);
@@ -205,6 +207,10 @@ class KafkaArchiveTest {
     }
 
     private List<Seen> consume(long from, long to) {
+        return consume(from, to, 0);
+    }
+
+    private List<Seen> consume(long from, long to, int offsetsJumped) {
         List<Long> positions = positions();
         List<Seen> all = new ArrayList<>();
         long next = from;
@@ -215,7 +221,7 @@ class KafkaArchiveTest {
             all.addAll(fetched.records());
             next = fetched.next();
         }
-        assertThat(all).allMatch(seen -> positions.get((int) seen.offset()) == seen.position());
+        assertThat(all).allMatch(seen -> positions.get((int) seen.offset() - offsetsJumped) == seen.position());
         return all;
     }
 

@@ -59,6 +59,18 @@ final class RemovalCheck {
         });
     }
 
+    /** The log's start has yet to pass it. Nothing below it may be lost. */
+    void onForcedGap(long from, long to) {
+        assertThat(to).as("the end of a gap, which only a forced trim may leave").isLessThanOrEqualTo(stage.mandate.forcedTo);
+        ledger.add(new Removal(
+                stage.world.nowNs(),
+                "the forced trim to " + to,
+                Effect.POSSIBLE,
+                Set.of(Path.WHOLE_LOG),
+                sent -> sent.position() >= from && sent.position() < to));
+        stage.records.keySet().forEach(topic -> onUncopied(topic, from, to));
+    }
+
     /** Unless a topic is kept, it has nothing below the log's start. */
     void onLeftToLog(String topic, long start) {
         if (stage.mandate.may(topic, policy -> !policy.outlivesLog())) {

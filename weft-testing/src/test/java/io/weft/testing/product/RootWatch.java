@@ -14,6 +14,7 @@ import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.topic.Topic;
 import io.weft.testing.cluster.SimCluster;
 import java.time.Duration;
@@ -33,6 +34,7 @@ final class RootWatch {
     private final RemovalCheck removals;
     private final Map<String, SortedMap<FileEntry.Key, FileEntry>> trees = new HashMap<>();
     private final Set<ArchiveCover.Gap> gaps = new HashSet<>();
+    private final Set<PositionRange> forcedGaps = new HashSet<>();
     private long newestStart;
     private long commands;
     private SimCluster stray;
@@ -74,6 +76,7 @@ final class RootWatch {
     void forget() {
         stage.records.clear();
         gaps.clear();
+        forcedGaps.clear();
         newestStart = 0;
     }
 
@@ -108,6 +111,9 @@ final class RootWatch {
                 checkTopic(topic);
                 checkReach(topic, ArchiveCover.cleanTo(archive, topic));
             }
+            ArchiveCover.forcedGaps(archive).stream()
+                    .filter(forcedGaps::add)
+                    .forEach(gap -> removals.onForcedGap(gap.first(), gap.end()));
             cover.check(archive).stream().filter(gaps::add).forEach(removals::onGap);
             copiedEnds = ArchiveCover.copiedEnds(archive);
         }

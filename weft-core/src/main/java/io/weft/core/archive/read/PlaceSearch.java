@@ -44,6 +44,7 @@ final class PlaceSearch {
 
     CompletableFuture<Optional<Place>> run() {
         return bounds().thenCompose(bounds -> search(bounds)
+                .thenApply(found -> unlessPastGap(found, bounds))
                 .thenCompose(found -> sought.partition() >= 0
                                 && sought.from() < bounds.logStart()
                                 && isInBoth(bounds, bounds.logStart())
@@ -58,6 +59,21 @@ final class PlaceSearch {
                 .thenCompose(found -> found.isEmpty()
                         ? completedFuture(Optional.empty())
                         : within(found.get()).thenApply(Optional::of));
+    }
+
+    /** An offset's record may have been in the gap, and a later one must not pass for it. */
+    private Optional<Place> unlessPastGap(Optional<Place> found, Listing bounds) {
+        long wholeTo = bounds.kept().stream()
+                .filter(kept -> kept.lostTo() <= sought.from())
+                .mapToLong(KeptTopic::end)
+                .reduce(sought.from(), Math::max);
+        long gap = bounds.firstGapAfter(wholeTo);
+        if (sought.lookup().kind() == Lookup.Kind.OFFSET
+                && gap < Long.MAX_VALUE
+                && found.map(Place::position).orElse(gap) >= gap) {
+            throw new Steps.Stopped(Listing.AT_GAP);
+        }
+        return found;
     }
 
     /** For a place in compacted files that lies beyond the log's start. */

@@ -225,7 +225,11 @@ final class RangeRead {
 
     private CompletableFuture<Archived> readFiles(Listing listing) {
         long listedEnd = wanted.partition() == ArchiveMessages.ALL_PARTITIONS ? listing.end() : listing.unbrokenEnd();
-        long end = Math.max(from, Math.min(listedEnd, to));
+        long gap = listing.firstGapAfter(from);
+        if (gap <= from) {
+            return failedFuture(new Steps.Stopped(Listing.AT_GAP));
+        }
+        long end = Math.max(from, Math.min(Math.min(listedEnd, gap), to));
         List<ArchiveFile> files = listing.files().stream()
                 .filter(file -> file.info().from() < end)
                 .toList();

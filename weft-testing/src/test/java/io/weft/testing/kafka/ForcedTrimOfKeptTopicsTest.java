@@ -1,0 +1,178 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Reader;
+import io.weft.client.TrimmedException;
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.archive.KeptLog.Sent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A forced trim takes from a kept topic only the messages that no file of the archive has. */
+class ForcedTrimOfKeptTopicsTest {
+    private static final Failure AWAY = new Failure(Failure.Code.UNREACHABLE, "the store is away");
+
+    private KeptLog log;
+
+    @Test
+    void aTopicKeepsWhatOnlyTheWholeLogsFilesHave() {
+        archiveHundred();
+
+        assertThat(forceTrim(100)).isEqualTo(100);
+
+        assertThat(log.cluster.status().start()).isEqualTo(100);
+        assertThat(log.read(log.weft.reader().topics("audit").from(0))).isEqualTo(log.sent("audit"));
+        assertThat(consumeFromEarliest("audit")).isEqualTo(positions(log.sent("audit")));
+    }
+
+    @Test
+    void whileTheStoreIsAwayTheDisksAreFreedAndOnlyUncopiedMessagesAreLost() {
+        archiveHundred();
+        List<Sent> kept = new ArrayList<>(log.sent("audit"));
+        log.world.objectStore().refuse(AWAY);
+        for (long end : List.of(120L, 140L)) {
+            log.publish("audit", 20);
+            assertThat(forceTrim(end)).isEqualTo(end);
+            assertThat(log.cluster.status().archive().localStart()).isEqualTo(end);
+        }
+        log.publish("audit", 10);
+        kept.addAll(log.sent("audit").subList(140, 150));
+        List.of(1, 2, 3).forEach(log.cluster::stop);
+        List.of(1, 2, 3).forEach(log.cluster::start);
+        log.world.objectStore().refuse(null);
+        log.cluster.awaitStatus("the log's start has followed", report -> report.start() == 140);
+
+        assertThat(log.read("audit")).isEqualTo(kept);
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(110)))
+                .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
+    void aTopicWithNoMessageInTheGapLosesNothing() {
+        archiveHundred();
+        log.world.objectStore().refuse(AWAY);
+        log.publish("other", 20);
+        log.publish("audit", 10);
+        forceTrim(120);
+        log.world.objectStore().refuse(null);
+        log.cluster.awaitStatus("the log's start has followed", report -> report.start() == 120);
+
+        assertThat(log.read(log.weft.reader().topics("audit").from(0))).isEqualTo(log.sent("audit"));
+        assertThat(consumeFromEarliest("audit")).isEqualTo(positions(log.sent("audit")));
+    }
+
+    @Test
+    void noReaderCrossesTheGapWhileTopicsAreCopied() {
+        archiveHundred();
+        log.cluster.await(log.weft.admin().topics().create("single", 1, Map.of()));
+        log.world.objectStore().refuse(AWAY);
+        log.publish("single", 20);
+        forceTrim(120);
+        log.publish("single", 10);
+        log.world.objectStore().setUploadTime(ofSeconds(40));
+        log.world.objectStore().refuse(null);
+        Reader reader = log.cluster.await(log.weft.reader().from(90).openAsync());
+        SimFetching.Fetched fetched = log.cluster
+                .await(new SimFetching(log.cluster, 1)
+                        .expectGaps()
+                        .connect()
+                        .fetch(Map.of(new TopicPartition("single", 0), 5L), 30_000, 100))
+                .get(0);
+        List<Long> got = new ArrayList<>();
+
+        assertThat(log.cluster.status().start()).isZero();
+        assertThat(fetched.records()).isEmpty();
+        assertThatThrownBy(() -> {
+                    for (int polls = 0; polls < 2000; polls++) {
+                        log.world.run(Duration.ofMillis(100));
+                        reader.poll(Duration.ZERO).forEach(message -> got.add(message.position()));
+                    }
+                })
+                .isInstanceOf(TrimmedException.class);
+        assertThat(got).isEqualTo(positions(log.sent("audit").subList(90, 100)));
+    }
+
+    @Test
+    void norDoesAConsumerOfATopicThatHasPassedItFirst() {
+        archiveHundred();
+        log.cluster.await(log.weft.admin().topics().create("table", 1, Map.of("compact", "true")));
+        log.world.objectStore().refuse(AWAY);
+        log.publish("table", 20);
+        forceTrim(120);
+        log.publish("table", 10);
+        log.world.objectStore().setUploadTime(ofSeconds(40));
+        log.world.objectStore().refuse(null);
+
+        SimFetching.Fetched fetched = log.cluster
+                .await(new SimFetching(log.cluster, 1)
+                        .expectGaps()
+                        .connect()
+                        .fetch(Map.of(new TopicPartition("table", 0), 5L), 30_000, 100))
+                .get(0);
+
+        assertThat(log.cluster.status().start()).isZero();
+        assertThat(fetched.records()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"compact, true", "retention.time, unlimited"})
+    void aQuietTopicStaysWholeForNewKafkaConsumers(String setting, String value) {
+        log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.cluster.await(log.weft.admin().topics().create("quiet", 1, Map.of(setting, value)));
+        log.publish("quiet", 100);
+        log.trimAll();
+        log.publish("busy", 20);
+        log.send("quiet", "later", 10);
+        log.publish("busy", 1);
+
+        forceTrim(110);
+
+        assertThat(consumeFromEarliest("quiet")).isEqualTo(positions(log.sent("quiet")));
+    }
+
+    private void archiveHundred() {
+        log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.cluster.await(log.weft.admin().topics().create("audit", 1, KeptLog.FOR_EVER));
+        log.publish("audit", 100);
+        log.awaitArchive("the log is copied", archive -> archive.end() == 100);
+    }
+
+    private long forceTrim(long position) {
+        return log.cluster.await(log.weft.admin().forceTrim(position));
+    }
+
+    private List<Long> consumeFromEarliest(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        SimFetching.Connection consumer =
+                new SimFetching(log.cluster, 1).expectGaps().connect();
+        long offset = log.cluster
+                .await(consumer.list(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP))
+                .offset();
+        List<Long> got = new ArrayList<>();
+        for (int fetches = 0; fetches < 10; fetches++) {
+            SimFetching.Fetched fetched = log.cluster
+                    .await(consumer.fetch(Map.of(partition, offset), 30_000, 100))
+                    .get(0);
+            assertThat(fetched.error()).as("at offset %d", offset).isEqualTo(Errors.NONE);
+            fetched.records().forEach(record -> got.add(record.position()));
+            offset = fetched.next();
+        }
+        return got;
+    }
+
+    private static List<Long> positions(List<Sent> messages) {
+        return messages.stream().map(Sent::position).toList();
+    }
+}
