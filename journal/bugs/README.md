@@ -70,6 +70,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |
 | [kafka-closed-producers-use-up-transactions-memory](kafka-closed-producers-use-up-transactions-memory.md) | Finished jobs with transactional ids of their own locked new producers out |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | Creating topics on full disks stopped the root |
+| [tools-recovery-keeps-commits-of-forgotten-transactions](tools-recovery-keeps-commits-of-forgotten-transactions.md) | A recovery kept a group's commits of forgotten transactions |
 | [tools-forced-trim-empties-archived-topic](tools-forced-trim-empties-archived-topic.md) | A forced trim deleted a kept topic's messages that the object store had |
 | [tools-forced-trim-hides-compacted-topic-from-kafka](tools-forced-trim-hides-compacted-topic-from-kafka.md) | A forced trim hid a topic that had lost nothing from new Kafka consumers |
 | [record-setting-undone-during-copy-doubles-messages](record-setting-undone-during-copy-doubles-messages.md) | A setting that was undone during a slow copy archived messages twice |

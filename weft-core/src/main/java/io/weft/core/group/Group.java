@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -75,6 +76,9 @@ final class Group {
 
     /** The user that it counts for, or 0. */
     long user;
+
+    /** Whether a transaction has ever committed for it, or tried to. */
+    boolean hasTransacted;
 
     Group(long fence, long deletedAt) {
         this.fence = fence;
@@ -173,6 +177,10 @@ final class Group {
             bytes += offset.offset() < 0 || offsets.containsKey(offset.name()) ? 0 : OFFSET_BYTES;
         }
         return bytes + (join ? MEMBER_BYTES + (members().isEmpty() ? TABLES_BYTES : 0) : 0);
+    }
+
+    List<String> topics() {
+        return topics;
     }
 
     long readScope() {
@@ -388,6 +396,19 @@ final class Group {
         uncommitted.cutAt(position);
         Arrays.setAll(positions, slot -> Math.min(position, positions[slot]));
         LogOffsets.lowered(offsets.values(), position, highestOffset).forEach(offset -> setOffset(offset, changedAt));
+    }
+
+    /** Brings each slot back to a position, and each of Kafka's offsets to what is given for it and the revision that stored it. */
+    void goBack(long[] slotPositions, ToLongBiFunction<Offset, Long> highest) {
+        positions = whole(positions);
+        Arrays.setAll(positions, slot -> Math.min(slotPositions[slot], positions[slot]));
+        reshape();
+        for (Offset offset : LogOffsets.ofPartitions(offsets.values())) {
+            long most = highest.applyAsLong(offset, storedAt.getOrDefault(offset.name(), changedAt));
+            if (offset.offset() > most) {
+                setOffset(new Offset(offset.name(), most, offset.note()), changedAt);
+            }
+        }
     }
 
     void commit(CommitOffsets commit) {

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,8 @@ public final class GroupTable implements ShardState.State<GroupTable> {
             @Added List<Uncommitted.Saved> uncommitted,
             @Added List<PrepareCommit> pending,
             @Added List<Ranges.Saved> ranges,
-            @Added List<PendingOffsets.OffsetsHeld> pendingOffsets) {}
+            @Added List<PendingOffsets.OffsetsHeld> pendingOffsets,
+ @Added List<String> transacted) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -205,20 +207,14 @@ public final class GroupTable implements ShardState.State<GroupTable> {
     @Override
     public void apply(byte[] record) {
         PendingCommits.Step step = PendingCommits.decode(record);
-        if (step instanceof PendingOffsets.OffsetsHeld held) {
-            pendingOffsets.apply(held);
-        } else if (step instanceof PendingOffsets.OffsetsEnlisted enlisted) {
-            pendingOffsets.apply(enlisted);
-        } else if (step instanceof PendingOffsets.OffsetsDecided decided) {
-            pendingOffsets.apply(decided, offsets -> storeHeld(decided.group(), offsets));
-        } else if (step != null) {
-            pending.apply(step, this);
-        } else {
+        if (step == null) {
             Change change = decode(record);
             if (change instanceof CommitOffsets commit) {
                 pendingOffsets.onCommit(commit);
             }
             apply(change);
+        } else if (!pendingOffsets.apply(step, offsets -> storeHeld(step.group(), offsets))) {
+            pending.apply(step, this);
         }
     }
 
@@ -227,6 +223,7 @@ public final class GroupTable implements ShardState.State<GroupTable> {
         List<GroupMessages.Offset> all = new ArrayList<>(offsets);
         all.add(new GroupMessages.Offset(KafkaGroups.IDLE, 0, ""));
         apply(new CommitOffsets(name, fence(name), all, revision));
+        existingOrNew(name).hasTransacted = true;
     }
 
     private void apply(Change change) {
@@ -325,13 +322,25 @@ public final class GroupTable implements ShardState.State<GroupTable> {
                 apply(encode(new DeleteGroup(name, revision)));
                 dropped.add(name);
             } else {
-                group.beginChange(++revision);
-                addMemory(name, -1);
-                group.cutAt(position, highestOffset);
-                addMemory(name, 1);
+                changeForRecovery(name, same -> same.cutAt(position, highestOffset));
             }
         }
         return dropped;
+    }
+
+    @Override
+    public ShardState.Rewind rewind(ShardState.Beginnings beginnings) {
+        return new KeptCommits(this, beginnings);
+    }
+
+    void changeForRecovery(String name, Consumer<Group> change) {
+        Group group = groups.get(name);
+        if (group != null) {
+            group.beginChange(++revision);
+            addMemory(name, -1);
+            change.accept(group);
+            addMemory(name, 1);
+        }
     }
 
     @Override
@@ -352,7 +361,9 @@ public final class GroupTable implements ShardState.State<GroupTable> {
         List<Ranges.Saved> ranges = new ArrayList<>();
         withMembers.forEach((name, group) ->
                 Optional.ofNullable(group.roster.ranges()).ifPresent(used -> ranges.add(used.save(name))));
+        List<String> transacted = names().stream().filter(name -> existingOrNew(name).hasTransacted).toList();
         boolean hasExtras = !ranges.isEmpty()
+                || !transacted.isEmpty()
                 || deleted.isShared()
                 || !uncommitted.isEmpty()
                 || !finished.isEmpty()
@@ -373,7 +384,7 @@ public final class GroupTable implements ShardState.State<GroupTable> {
                             uncommitted,
                             pending.all(),
                             ranges,
-                            pendingOffsets.all()));
+                            pendingOffsets.all(), transacted));
         }
     }
 
@@ -391,6 +402,7 @@ public final class GroupTable implements ShardState.State<GroupTable> {
         if (version == EXTRAS_VERSION) {
             Extras extras = Wire.read(in, Extras.class);
             deleted.setShared(extras.sharesFences());
+            extras.transacted().forEach(name -> existingOrNew(name).hasTransacted = true);
             extras.owned().forEach(own -> apply(encode(own)));
             for (Uncommitted.Saved saved : extras.uncommitted()) {
                 addMemory(saved.group(), -1);

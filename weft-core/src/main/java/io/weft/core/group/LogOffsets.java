@@ -22,6 +22,12 @@ final class LogOffsets {
                 .toList();
     }
 
+    static List<Offset> ofPartitions(Collection<Offset> offsets) {
+        return among(offsets).stream()
+                .filter(offset -> !Dropped.isMark(offset) && !PassedFloors.isMark(offset))
+                .toList();
+    }
+
     /** Whether there are any besides these, and the notes of a Kafka listener. */
     static boolean hasOthers(Map<String, Offset> offsets) {
         boolean isKafkas = offsets.containsKey(KafkaGroups.IDLE) || offsets.containsKey(KafkaGroups.ROSTER);

@@ -103,6 +103,7 @@ final class PendingCommits {
             Pending added = new Pending(commit);
             pending.put(new Key(commit.group(), commit.member()), added);
             bytes += added.bytes;
+            table.existingOrNew(commit.group()).hasTransacted = true;
             GroupMember member = memberOf(commit, table);
             member.sequence =
                     Math.max(member.sequence, commit.passing().commit().sequence());

@@ -90,6 +90,20 @@ final class PendingOffsets {
         bytes = 0;
     }
 
+    /** Whether the step is one of its own. {@code onCommitted} gets the offsets that take effect. */
+    boolean apply(PendingCommits.Step step, Consumer<List<Offset>> onCommitted) {
+        if (step instanceof OffsetsHeld held) {
+            apply(held);
+        } else if (step instanceof OffsetsEnlisted enlisted) {
+            apply(enlisted);
+        } else if (step instanceof OffsetsDecided decided) {
+            applyDecision(decided, onCommitted);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
     void apply(OffsetsHeld step) {
         Pending added = new Pending(step.group, step.held);
         if (!of(step.group, step.held.transaction()).isEmpty()) {
@@ -100,7 +114,7 @@ final class PendingOffsets {
         bytes += bytes(step.held);
     }
 
-    void apply(OffsetsEnlisted step) {
+    private void apply(OffsetsEnlisted step) {
         LongSet tickets = new LongOpenHashSet(step.tickets);
         Set<String> later = new HashSet<>();
         List<Pending> own = of(step.group, step.transaction);
@@ -116,8 +130,7 @@ final class PendingOffsets {
         }
     }
 
-    /** {@code onCommitted} gets the offsets that take effect. */
-    void apply(OffsetsDecided step, Consumer<List<Offset>> onCommitted) {
+    private void applyDecision(OffsetsDecided step, Consumer<List<Offset>> onCommitted) {
         LongSet tickets = new LongOpenHashSet(step.tickets);
         for (Pending each : List.copyOf(pending)) {
             if (each.isOf(step.group, step.transaction)) {

@@ -156,6 +156,7 @@ public final class BucketSalvage {
                             .orElseThrow();
                     return log.walk(from, GivenUp.NOTHING, new Replay());
                 })
+                .thenCompose(walked -> forgotten.rewind(log))
                 .thenRun(() -> setBack.stream().forEach(this::list))
                 .thenCompose(listed -> losesMessages ? recount(log, nextEpoch, end) : completedFuture(null));
     }

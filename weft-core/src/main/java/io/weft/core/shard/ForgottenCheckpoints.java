@@ -9,6 +9,7 @@ import io.weft.core.history.Lineage;
 import io.weft.core.host.Steps;
 import io.weft.core.shard.CheckpointRecord.Place;
 import io.weft.core.shard.Checkpoints.Checkpoint;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.ListTopics;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,8 @@ final class ForgottenCheckpoints {
     private final Map<Integer, Checkpoint> lost = new TreeMap<>();
 
     private final Map<Integer, Found> best = new TreeMap<>();
+
+    private final Map<Integer, ShardState.Rewind> rewinds = new TreeMap<>();
 
     /** By bucket: how far the log had come when the generation of its lost checkpoint ended. */
     private final long[] generationEnds = new long[Buckets.COUNT];
@@ -121,11 +125,23 @@ final class ForgottenCheckpoints {
         CheckpointRecord.load(
                 found.payload.duplicate(), new Checkpoints.Run(bucket, bucket + 1, found.checkpoint), buckets);
         buckets.get(bucket).transactors.cutAt(countedEnd(bucket));
-        return forgottenMessages(bucket) > 0 && buckets.get(bucket).hasTenantState()
-                ? buckets.get(bucket)
-                        .tenantState()
-                        .cutAt(countedEnd(bucket), topic -> highestOffset(topic, countedEnd(bucket)))
-                : List.of();
+        if (forgottenMessages(bucket) == 0 || !buckets.get(bucket).hasTenantState()) {
+            return List.of();
+        }
+        ShardState.State<?> state = buckets.get(bucket).tenantState();
+        ShardState.Rewind rewind = state.rewind(new KeptBeginnings());
+        if (rewind.isNeeded()) {
+            rewinds.put(bucket, rewind);
+        }
+        return state.cutAt(countedEnd(bucket), topic -> highestOffset(topic, countedEnd(bucket)));
+    }
+
+    /** Once the buckets are loaded: undoes the commits of the transactions whose messages may be forgotten. */
+    CompletableFuture<Void> rewind(EpochSalvage log) {
+        return rewinds.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : log.walk(0, GivenUp.NOTHING, new KeptRecords())
+                        .thenRun(() -> rewinds.values().forEach(ShardState.Rewind::finish));
     }
 
     /** Segment ids rise from one history to the next, so none is taken from a history that had ended before the lost one was written. */
@@ -146,6 +162,57 @@ final class ForgottenCheckpoints {
                 }
             }
         });
+    }
+
+    private final class KeptBeginnings implements ShardState.Beginnings {
+        @Override
+        public long recordedFrom() {
+            return view.start();
+        }
+
+        @Override
+        public long firstPosition(List<String> names) {
+            return names.stream()
+                    .flatMap(this::topic)
+                    .filter(topic -> topic.settings().outlivesLog())
+                    .mapToLong(Topic::lowestFloor)
+                    .reduce(ArchiveBounds.logStart(view), Math::min);
+        }
+
+        @Override
+        public long firstOffset(String name) {
+            return topic(name).mapToLong(Topic::base).findAny().orElse(0);
+        }
+
+        private Stream<Topic> topic(String name) {
+            return Stream.ofNullable(topics == null ? null : topics.topic(name));
+        }
+    }
+
+    /** A record that is lost only has a group go further back. */
+    private final class KeptRecords implements EpochSalvage.Visitor {
+        @Override
+        public boolean wants(long epoch, Granted slice) {
+            return rewinds.keySet().stream().anyMatch(bucket -> slice.overlaps(bucket, bucket + 1));
+        }
+
+        @Override
+        public void onSlice(long epoch, Granted slice) {
+            SliceRecords.publishersOfEntries(slice, change -> {
+                ShardState.Rewind rewind = rewinds.get(change.bucket());
+                if (rewind != null
+                        && change instanceof Change.TenantChanged changed
+                        && slice.endPosition() <= countedEnd(change.bucket())) {
+                    rewind.onRecord(changed.record());
+                }
+            });
+        }
+
+        @Override
+        public void onLostSlice(long epoch, Granted slice, boolean news) {}
+
+        @Override
+        public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {}
     }
 
     /**

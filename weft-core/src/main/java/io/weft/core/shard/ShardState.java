@@ -58,11 +58,35 @@ public interface ShardState<S extends ShardState.State<S>> {
          */
         List<String> cutAt(long position, ToLongFunction<String> highestOffset);
 
+        /** For the same recovery, before {@link #cutAt}: begins to undo what must not outlive forgotten messages. */
+        Rewind rewind(Beginnings beginnings);
+
         /**
          * Runs about every 100 ms on the owner alone, for timeouts, except while the root does not confirm it. Soft state
          * starts afresh with each owner.
          */
         void onTick(Owned<S> bucket);
+    }
+
+    /** Unless it is needless, it hears its bucket's records in the log that is kept, in order, and is then finished. */
+    interface Rewind {
+        boolean isNeeded();
+
+        void onRecord(byte[] record);
+
+        void finish();
+    }
+
+    /** Where what a recovery keeps begins. */
+    interface Beginnings {
+        /** The log has no record of a bucket from below this position. */
+        long recordedFrom();
+
+        /** No message of these topics, or with none of the log, is kept below this position. */
+        long firstPosition(List<String> topics);
+
+        /** No record of a topic has a lower offset. */
+        long firstOffset(String topic);
     }
 
     /** The shards of one sequencer loop. */
