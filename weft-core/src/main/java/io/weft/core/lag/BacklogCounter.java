@@ -376,7 +376,12 @@ final class BacklogCounter {
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
                         : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)), below);
-                backlogs.put(mark, places != null && isBelowHole(mark, places) ? backlog.withDoubtfulLoss() : backlog);
+                if (places != null && backlog.lost() > 0 && mark.mayHaveUncountedKept(places)) {
+                    backlog = new Backlog(mark.mostUnread(places, below), false, backlog.lost(), false);
+                } else if (places != null && isBelowHole(mark, places)) {
+                    backlog = backlog.withDoubtfulLoss();
+                }
+                backlogs.put(mark, backlog);
             }
             then.run();
         };

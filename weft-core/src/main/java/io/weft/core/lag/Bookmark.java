@@ -134,6 +134,20 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
                         && !isBound(found.firstKept));
     }
 
+    /** Whether the archive may have unread messages from below where a recovery or a forced trim has had the index count afresh. */
+    boolean mayHaveUncountedKept(Found found) {
+        long from = kind == Kind.OFFSET ? found.reader.position() : at;
+        return (kind == Kind.POSITION || kind == Kind.OFFSET)
+                && Math.max(from, Math.max(floor, found.answer.keptFrom())) < found.answer.countedFrom();
+    }
+
+    /** Every uncounted position may hold one, and every counted message may be unread. */
+    long mostUnread(Found found, long below) {
+        long most = mostBelow(found.end, below) - at;
+        long uncounted = Math.max(0, found.answer.countedFrom() - at);
+        return Math.max(0, isBound(found.end) ? most : Math.min(most, uncounted + found.end.messages()));
+    }
+
     /** What to add to the backlog in the whole topic. */
     private Backlog hidden(Found found) {
         long hidden = slots.equals(Slots.ALL) && isUnknown(found.firstKept)
