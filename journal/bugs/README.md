@@ -8,6 +8,9 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
+| [record-forced-trim-brings-back-deleted-keys](record-forced-trim-brings-back-deleted-keys.md) | A forced trim past a stuck archive brings older values back |
+| [record-kept-message-blocks-trim-of-full-disks](record-kept-message-blocks-trim-of-full-disks.md) | One kept message can make full disks impossible to trim |
+| [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-stays-behind-on-full-links](standby-stays-behind-on-full-links.md) | On links that are 90% full, a standby does not catch up under load, and a switch waits |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
@@ -64,6 +67,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [tools-lag-omits-messages-that-a-recovery-kept](tools-lag-omits-messages-that-a-recovery-kept.md) | After a recovery, a group's exact lag left out archived messages |
 | [fixes-txn-kafka-transaction-and-deletion-wait-for-each-other](fixes-txn-kafka-transaction-and-deletion-wait-for-each-other.md) | A Kafka transaction and a topic's deletion waited for each other |
 | [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | A restarted Streams program waited for its own transaction |
 | [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |

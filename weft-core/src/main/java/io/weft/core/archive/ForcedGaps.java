@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * What forced trims have taken from the brokers' disks before the archive had it. A kept topic loses only its messages in such a gap.
@@ -37,6 +38,13 @@ public final class ForcedGaps {
             }
         }
         return exposed;
+    }
+
+    /** The series of the compacted topics among those. A lost message of theirs brings an older value of its key back. */
+    public LongStream compactedExposedBy(long position) {
+        return archive.kept.all().stream()
+                .filter(topic -> topic.compact() && Math.max(topic.end(), nextFirst()) < position)
+                .mapToLong(KeptTopic::series);
     }
 
     /** No file has a topic's messages from a position on. */

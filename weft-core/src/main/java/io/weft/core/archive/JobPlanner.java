@@ -140,7 +140,7 @@ final class JobPlanner {
         return !archivers().isEmpty() && otherStoreNs.keySet().containsAll(archivers());
     }
 
-    /** No copy begins until the log starts there, since the trim would fence it. */
+    /** No copy begins until the log starts there, since the trim would fence it. It waits a moment only for those of compacted topics. */
     void onForcedTrim(long position) {
         forcedEnd = Math.max(forcedEnd, position);
     }
@@ -325,7 +325,7 @@ final class JobPlanner {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
         } else if ((!hasRoom && kind != Task.Kind.SWEEP)
                 || (kind.stores() && isChoosingStore())
-                || (kind.copies() && forcedEnd > archive.root.view().start())) {
+                || (kind.copies() && wouldBeFenced(kind))) {
             return Stream.empty();
         }
         return switch (kind) {
@@ -357,6 +357,12 @@ final class JobPlanner {
             case REFILL, SURVEY, CHECK -> Stream.empty();
             case ADOPT -> archive.adoption.due(loop.random());
         };
+    }
+
+    private boolean wouldBeFenced(Task.Kind copy) {
+        return forcedEnd > archive.root.view().start()
+                && (copy != Task.Kind.COPY_EAGERLY
+                        || archive.gaps.compactedExposedBy(forcedEnd).findAny().isEmpty());
     }
 
     /** Until an object is listed, two archivers could not tell that their stores differ. */

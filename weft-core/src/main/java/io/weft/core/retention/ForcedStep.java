@@ -11,12 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** One step of an admin's forced trim, and the search for the kept topics that lose nothing by it. */
 final class ForcedStep {
+    private final Trims trims;
     final long position;
     final long begunNs;
     private final Set<Long> quiet = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> search;
 
     ForcedStep(Trims trims, long position, long nowNs) {
+        this.trims = trims;
         this.position = position;
         this.begunNs = nowNs;
         Map<String, Exposed> exposed =
@@ -29,8 +31,9 @@ final class ForcedStep {
                         from, position, name -> quiet.add(requireNonNull(exposed.get(name)).series()));
     }
 
-    boolean isSearching() {
-        return !search.isDone();
+    /** Whether a moment's wait may still save something. A compacted topic's copy is never far behind. */
+    boolean isWorthDelaying() {
+        return !search.isDone() || !trims.archive.gaps().compactedExposedBy(position).allMatch(quiet::contains);
     }
 
     /** The series of those found so far. */

@@ -242,14 +242,14 @@ final class Trimmer {
         }
     }
 
-    /** A sample at the log's end takes no read, and tells later which of Kafka's commits have lost nothing. So it is worth a moment, as the step's search is. */
+    /** A sample at the log's end takes no read, and tells later which of Kafka's commits have lost nothing. So it is worth a moment, as the step's own work is. */
     private void forceOnceSampled(ForcedStep step) {
         long nowNs = leadership.loop().nowNs();
         if (trims.index.lacksSampleFrom(step.position) && nowNs - forcedSinceNs <= DEFERRAL_NS) {
             if (trims.index.wantedTrimPoint() < step.position) {
                 submit(new PrepareTrim(0, true), done -> {});
             }
-        } else if (!step.isSearching() || nowNs - step.begunNs > DEFERRAL_NS) {
+        } else if (!step.isWorthDelaying() || nowNs - step.begunNs > DEFERRAL_NS) {
             trim(step.position, true, step.quiet());
         }
     }

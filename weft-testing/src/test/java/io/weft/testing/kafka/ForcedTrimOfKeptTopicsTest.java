@@ -3,6 +3,7 @@ package io.weft.testing.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
@@ -19,6 +20,8 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced trim takes from a kept topic only the messages that no file of the archive has. */
 class ForcedTrimOfKeptTopicsTest {
@@ -140,6 +143,45 @@ class ForcedTrimOfKeptTopicsTest {
         forceTrim(110);
 
         assertThat(consumeFromEarliest("quiet")).isEqualTo(positions(log.sent("quiet")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompactedTopicsLastChangesAreCopiedFirst(boolean hasObjectStore) {
+        archiveTable(hasObjectStore);
+
+        changeTableAndForceTrim();
+
+        assertThat(KeptLog.live(log.read("table"))).isEqualTo(KeptLog.live(log.sent("table")));
+        assertThat(consumeFromEarliest("table")).containsAll(positions(KeptLog.live(log.sent("table"))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/record-forced-trim-brings-back-deleted-keys.md",
+            withExceptions = AssertionError.class)
+    void ifTheyCannotBeANewReaderIsToldOrGetsNoOlderValue() {
+        archiveTable(true);
+        log.world.objectStore().refuse(AWAY);
+        changeTableAndForceTrim();
+        log.world.objectStore().refuse(null);
+
+        assertThat(catchThrowable(() -> assertThat(KeptLog.live(log.read("table")))
+                        .isSubsetOf(KeptLog.live(log.sent("table")))))
+                .matches(thrown -> thrown == null || thrown instanceof TrimmedException);
+    }
+
+    private void archiveTable(boolean hasObjectStore) {
+        log = new KeptLog(KeptLog.clusterOf(1, hasObjectStore));
+        log.cluster.await(log.weft.admin().topics().create("table", 1, Map.of("compact", "true")));
+        log.publish("table", 10);
+        log.trimAll();
+    }
+
+    private void changeTableAndForceTrim() {
+        log.send("table", "key-5", 0);
+        log.publish("table", 2);
+        forceTrim(13);
     }
 
     private void archiveHundred() {
