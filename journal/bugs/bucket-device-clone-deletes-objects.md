@@ -17,9 +17,11 @@ The hold of interrupted jobs was to go too. It stays, because the root's old log
 
 **Cost.** After a power cut, older objects stay until `weft admin release`. The status and the alert `WeftArchiveAwaitsRelease` name that. Voters of 0.5 report only once, so during the upgrade a crash can cause the same hold.
 
-**What remains.** A clone that includes the processes' memory makes no start, and is not noticed.
+**A clone with the processes' memory** makes no start. Release 0.6 held that no fix was possible, since a cluster that has only paused must delete what it trims. But it need not: holding is safe in both cases.
+From 0.7 on, a voter that has not run for 5 s, or whose time of day has jumped that far ahead, counts as a new process (`VoterRun`). So a pause of all voters takes the same hold as a stop, and leaves a mark that a running original heeds. Pulses would add only a clone that is over 20 s late and whose clocks show nothing.
 
-**Why no fix is possible.** Take two runs. In one, the machines are paused and go on. In the other they are paused, and a clone goes on while the original stays paused. The processes that run have the same memory, disks, addresses and bucket, and hear the same.
-They must delete what they trim in the first run, and must not in the second. A lease or a conditional write in the bucket gives it to whichever goes on first, which may be the clone. `SharedBucketTest.norDoesACloneWithTheirMemory` is expected to fail.
+That costs a tick twice a second on voters with an object store, and a needless hold after a long pause. Voters vouch only after an election, so it is enough that the leader keeps its term through the pause, or that its clock steps.
 
-**Test.** In `SharedBucketTest`: `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects`, `norAreVotersThatCrashWhileOneRunsOn` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.
+**What remains.** A clone that sees neither a pause nor a step before it deletes. It has the same memory, disks and bucket as a cluster that has simply gone on. `SharedBucketTest.norDoesACloneWithTheirMemory` is expected to fail.
+
+**Test.** In `SharedBucketTest`: `norDoesOneThatWakesFromASnapshotOfTheirMemory`, `votersThatPauseInTurnTakeNoHold`, `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects`, `norAreVotersThatCrashWhileOneRunsOn` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.

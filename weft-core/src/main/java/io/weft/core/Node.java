@@ -10,7 +10,7 @@ import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.Archiver;
 import io.weft.core.archive.PlaceReporter;
 import io.weft.core.archive.VoterPlaces;
-import io.weft.core.archive.VoterPlaces.VoterPlace;
+import io.weft.core.archive.VoterRun;
 import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
@@ -251,14 +251,14 @@ public final class Node {
 
     private Root startRoot(LocalIndex epochs, LagService lags, Consumer<Root> onRoot) {
         Root root = new Root(host, agent);
-        VoterPlace place = VoterPlace.of(host, root.loop());
-        root.addAll(each -> addParts(each, epochs, lags, place));
+        VoterRun run = new VoterRun(host, root.loop());
+        root.addAll(each -> addParts(each, epochs, lags, run));
         onRoot.accept(root);
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
             agent.onJoined(root.loop(), cluster -> {
                 consensus.onJoined(cluster);
-                PlaceReporter.start(cluster, place);
+                PlaceReporter.start(cluster, run);
             });
             return consensus;
         });
@@ -266,7 +266,7 @@ public final class Node {
     }
 
     /** It must start nothing, since it is also used for a root that only previews a log. */
-    private void addParts(Root root, LocalIndex epochs, LagService lags, VoterPlace place) {
+    private void addParts(Root root, LocalIndex epochs, LagService lags, VoterRun run) {
         Catalog catalog = root.add(
                 new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
@@ -294,7 +294,7 @@ public final class Node {
         root.add(new TrimNotes(root.state()));
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
-        root.add(new VoterPlaces(archive, place, root::voters));
+        root.add(new VoterPlaces(archive, run, root::voters));
         Trims trims = root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
         Standby standby = root.add(new Standby(host, root, catalog, log, trims));

@@ -76,7 +76,10 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 bounds.url(),
                 archive.root.view().start(),
                 Math.min(archive.root.end(), archive.trimLimit()),
-                archive.logBytes() + archive.kept.all().stream().mapToLong(KeptTopic::bytes).sum(),
+                archive.logBytes()
+                        + archive.kept.all().stream()
+                                .mapToLong(KeptTopic::bytes)
+                                .sum(),
                 planner.archivers(),
                 planner.problem(),
                 archive.holds.describe(),
@@ -98,6 +101,6 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 archive.root.view().start(),
                 named,
                 archive.mending.holes(),
- archive.gaps.ranges());
+                archive.gaps.ranges());
     }
 }

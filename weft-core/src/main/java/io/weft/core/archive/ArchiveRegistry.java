@@ -91,7 +91,7 @@ public final class ArchiveRegistry implements RootPart {
             KeptTopics.SavedKept kept,
             ManifestHead.SavedHead manifest,
             Leases.SavedLeases leases,
- @Added List<ForcedGaps.Gap> gaps) {}
+            @Added List<ForcedGaps.Gap> gaps) {}
 
     /** Only the status reads the settings. */
     public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics, Settings settings) {
@@ -222,7 +222,15 @@ public final class ArchiveRegistry implements RootPart {
         Wire.write(
                 out,
                 Saved.class,
-                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save(), gaps.save()));
+                new Saved(
+                        logEnd,
+                        logFirstEnd,
+                        logBytes,
+                        hasObjects,
+                        kept.save(),
+                        manifest.save(),
+                        leases.save(),
+                        gaps.save()));
     }
 
     @Override

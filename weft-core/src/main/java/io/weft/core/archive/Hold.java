@@ -21,7 +21,7 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
         COPYING("a backup that is being made"),
         BACKUP("a backup"),
         ENDING("that and earlier backups, for up to eight more days"),
-        SHARED("any copy of this cluster, which a full stop, a rollback or a recovery may have left"),
+        SHARED("any copy of this cluster, which a full stop or pause, a rollback or a recovery may have left"),
         /** It has only the few files of the jobs that were running when all voters stopped, and operators are not shown it. */
         INTERRUPTED(""),
         REFUSED("another attempt within an hour, since the store has refused to delete them");

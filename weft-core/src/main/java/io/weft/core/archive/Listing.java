@@ -22,7 +22,7 @@ public record Listing(
         long localStart,
         List<KeptTopic> kept,
         List<PositionRange> holes,
- List<PositionRange> gaps) {
+        List<PositionRange> gaps) {
     /** For a reader that has come to a gap. It is told of its loss when the log's start has passed that. */
     public static final Failure AT_GAP = new Failure(
             Failure.Code.UNAVAILABLE,

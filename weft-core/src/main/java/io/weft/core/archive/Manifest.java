@@ -64,7 +64,7 @@ public final class Manifest {
             long localStart,
             List<KeptTopic> kept,
             @Added List<PositionRange> holes,
- @Added List<PositionRange> gaps) {}
+            @Added List<PositionRange> gaps) {}
 
     public Manifest(Host host, Cluster cluster, Fetcher fetcher) {
         this.host = host;
@@ -95,8 +95,8 @@ public final class Manifest {
     /** A listing with no files, for which only the root must answer. */
     public CompletableFuture<Listing> bounds(List<String> topics) {
         return ask(topics)
-                .thenApply(
-                        state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept, state.holes, state.gaps));
+                .thenApply(state -> new Listing(
+                        List.of(), 0, state.logStart, state.localStart, state.kept, state.holes, state.gaps));
     }
 
     /** Work for a position that the brokers have too does not wait for a silent store. {@code discard} gets a result that is too late. */
@@ -154,7 +154,14 @@ public final class Manifest {
                             .sorted(Comparator.comparingLong(file -> file.info().from()))
                             .map(this::open)
                             .toList();
-                    return new Listing(files, end, state.logStart, state.localStart, state.kept, state.holes, from < ownEnd ? List.of() : state.gaps);
+                    return new Listing(
+                            files,
+                            end,
+                            state.logStart,
+                            state.localStart,
+                            state.kept,
+                            state.holes,
+                            from < ownEnd ? List.of() : state.gaps);
                 });
     }
 

@@ -2,15 +2,12 @@ package io.weft.core.archive;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.history.Origin;
-import io.weft.core.host.Host;
-import io.weft.core.host.NodeSettings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.WayBack;
 import io.weft.core.view.Upgrade;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -27,26 +24,27 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices a start from disks, which proves no ownership: they may be a copy or a snapshot, and the original may list the same objects.
- * Each voter tells each leader of its process. A leader whose process the root does not know waits for a voter whose process it does, which
+ * Notices a start from disks or a waking, which proves no ownership: this may be a copy or a snapshot, and the original may list the same objects.
+ * Each voter tells each leader of its {@link VoterRun}. A leader whose run the root does not know waits for a voter whose run it does, which
  * shows that the root has not stopped. If there is none, the {@link Ownership} is shared.
  */
 public final class VoterPlaces implements RootPart {
     private final ArchiveRegistry archive;
-    private final VoterPlace own;
+    private final VoterRun run;
     private final Supplier<List<Integer>> voters;
     private final SortedMap<Integer, VoterPlace> places = new TreeMap<>();
 
     /** On the leader, until it is known how it has started. Meanwhile nothing is swept, and no report replaces what it is judged by. */
     private @Nullable Doubt doubt;
 
-    /** {@code startedMs} only tells a voter's processes apart. Only release 0.5 fills in the address and the folder. */
+    /** On the leader: the run of its own for which that question has been put. */
+    private @Nullable VoterPlace judged;
+
+    private @Nullable Leadership leading;
+
+    /** {@code startedMs} only tells a voter's runs apart. Only release 0.5 fills in the address and the folder. */
     @Sized
-    public record VoterPlace(int node, String address, String folder, long startedMs) {
-        public static VoterPlace of(Host host, Loop loop) {
-            return new VoterPlace(host.settings().get(NodeSettings.NODE_ID), "", "", loop.wallMs());
-        }
-    }
+    public record VoterPlace(int node, String address, String folder, long startedMs) {}
 
     @Tag(0xBAC4B030)
     record ReportPlace(VoterPlace place, long incarnation) implements Request<Done>, Upgrade.Format5 {}
@@ -59,10 +57,10 @@ public final class VoterPlaces implements RootPart {
     record SavedPlaces(List<VoterPlace> places) {}
 
     /** Add it after the archive. */
-    public VoterPlaces(ArchiveRegistry archive, VoterPlace own, Supplier<List<Integer>> voters) {
+    public VoterPlaces(ArchiveRegistry archive, VoterRun run, Supplier<List<Integer>> voters) {
         this.voters = voters;
         this.archive = archive;
-        this.own = own;
+        this.run = run;
     }
 
     @Override
@@ -99,6 +97,7 @@ public final class VoterPlaces implements RootPart {
         if (!(command instanceof ReportPlace report)) {
             return null;
         }
+        judgeRun();
         if (doubt != null) {
             doubt.hear(report.place);
         }
@@ -109,7 +108,20 @@ public final class VoterPlaces implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
-        doubt = archive.hasWholeLog() && !own.equals(places.get(own.node)) ? new Doubt(leadership) : null;
+        leading = leadership;
+        judged = null;
+        leadership.onEnd(() -> leading = null);
+        judgeRun();
+    }
+
+    /** A leader that has woken reports to itself within a tick, and another voter's report may come first. */
+    private void judgeRun() {
+        VoterPlace own = run.place();
+        if (leading == null || own.equals(judged)) {
+            return;
+        }
+        judged = own;
+        doubt = archive.hasWholeLog() && !own.equals(places.get(own.node)) ? new Doubt(leading, own) : null;
         if (doubt != null) {
             doubt.start();
         }
@@ -147,17 +159,18 @@ public final class VoterPlaces implements RootPart {
     /** One term's wait for a voter that has run throughout. A silent one vouches for nothing. */
     private final class Doubt {
         private final Leadership leadership;
-        private final ResumeArchive resume = new ResumeArchive(own, !isRestore());
+        private final ResumeArchive resume;
         private final Set<Integer> unheard = new HashSet<>(places.keySet());
         private boolean isDecided;
 
-        Doubt(Leadership leadership) {
+        Doubt(Leadership leadership, VoterPlace own) {
+            this.resume = new ResumeArchive(own, !isRestore());
             this.leadership = leadership;
         }
 
         void start() {
             archive.tellPlanner(planner -> planner.allowSweeps(false));
-            unheard.removeIf(node -> node == own.node || !voters.get().contains(node));
+            unheard.removeIf(node -> node == resume.leader.node || !voters.get().contains(node));
             if (unheard.isEmpty()) {
                 giveUp();
             } else {

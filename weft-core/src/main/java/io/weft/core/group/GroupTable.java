@@ -102,7 +102,7 @@ public final class GroupTable implements ShardState.State<GroupTable> {
             @Added List<PrepareCommit> pending,
             @Added List<Ranges.Saved> ranges,
             @Added List<PendingOffsets.OffsetsHeld> pendingOffsets,
- @Added List<String> transacted) {}
+            @Added List<String> transacted) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -361,7 +361,9 @@ public final class GroupTable implements ShardState.State<GroupTable> {
         List<Ranges.Saved> ranges = new ArrayList<>();
         withMembers.forEach((name, group) ->
                 Optional.ofNullable(group.roster.ranges()).ifPresent(used -> ranges.add(used.save(name))));
-        List<String> transacted = names().stream().filter(name -> existingOrNew(name).hasTransacted).toList();
+        List<String> transacted = names().stream()
+                .filter(name -> existingOrNew(name).hasTransacted)
+                .toList();
         boolean hasExtras = !ranges.isEmpty()
                 || !transacted.isEmpty()
                 || deleted.isShared()
@@ -384,7 +386,8 @@ public final class GroupTable implements ShardState.State<GroupTable> {
                             uncommitted,
                             pending.all(),
                             ranges,
-                            pendingOffsets.all(), transacted));
+                            pendingOffsets.all(),
+                            transacted));
         }
     }
 

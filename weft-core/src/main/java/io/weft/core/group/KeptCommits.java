@@ -36,7 +36,9 @@ final class KeptCommits implements ShardState.Rewind {
     KeptCommits(GroupTable table, ShardState.Beginnings beginnings) {
         this.table = table;
         this.beginnings = beginnings;
-        table.names().stream().filter(name -> table.existingOrNew(name).hasTransacted).forEach(this::begin);
+        table.names().stream()
+                .filter(name -> table.existingOrNew(name).hasTransacted)
+                .forEach(this::begin);
     }
 
     @Override
@@ -57,9 +59,7 @@ final class KeptCommits implements ShardState.Rewind {
     @Override
     public void finish() {
         byGroup.forEach((name, kept) -> table.changeForRecovery(
-                name,
-                group -> group.goBack(
-                        kept.positions, (offset, storedAt) -> lastKept(kept, offset, storedAt))));
+                name, group -> group.goBack(kept.positions, (offset, storedAt) -> lastKept(kept, offset, storedAt))));
     }
 
     private void begin(String name) {
@@ -97,7 +97,9 @@ final class KeptCommits implements ShardState.Rewind {
         } else if (change instanceof ResetGroup reset) {
             Arrays.fill(kept.positions, reset.position());
         } else if (change instanceof DeleteGroup) {
-            Arrays.fill(kept.positions, beginnings.firstPosition(table.existingOrNew(change.group()).topics()));
+            Arrays.fill(
+                    kept.positions,
+                    beginnings.firstPosition(table.existingOrNew(change.group()).topics()));
             kept.offsets.clear();
         }
     }

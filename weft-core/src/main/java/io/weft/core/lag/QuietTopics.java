@@ -25,7 +25,9 @@ record QuietTopics(TopicIndexClient index, Map<String, Long> from, long to, Cons
         int inOne = 1 + topics.size() / MOST_REQUESTS;
         List<CompletableFuture<List<String>>> asked = new ArrayList<>();
         for (int first = 0; first < topics.size(); first += inOne) {
-            asked.add(sift(topics.subList(first, Math.min(topics.size(), first + inOne)), Lookup.end(Lookup.WHOLE_TOPIC))
+            asked.add(sift(
+                            topics.subList(first, Math.min(topics.size(), first + inOne)),
+                            Lookup.end(Lookup.WHOLE_TOPIC))
                     .thenCompose(rest -> sift(rest, Lookup.atPosition(Lookup.WHOLE_TOPIC, to)))
                     .exceptionally(unanswered -> List.of()));
         }
@@ -37,7 +39,9 @@ record QuietTopics(TopicIndexClient index, Map<String, Long> from, long to, Cons
         CompletableFuture<List<Answer>> answers = new CompletableFuture<>();
         index.ask(
                 to,
-                topics.stream().map(topic -> new Question(topic, List.of(lookup))).toList(),
+                topics.stream()
+                        .map(topic -> new Question(topic, List.of(lookup)))
+                        .toList(),
                 LagSources.TIMEOUT_NS,
                 answers::complete,
                 Steps.failing(answers));

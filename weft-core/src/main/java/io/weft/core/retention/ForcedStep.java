@@ -28,12 +28,15 @@ final class ForcedStep {
         search = exposed.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : trims.lags.findQuiet(
-                        from, position, name -> quiet.add(requireNonNull(exposed.get(name)).series()));
+                        from,
+                        position,
+                        name -> quiet.add(requireNonNull(exposed.get(name)).series()));
     }
 
     /** Whether a moment's wait may still save something. A compacted topic's copy is never far behind. */
     boolean isWorthDelaying() {
-        return !search.isDone() || !trims.archive.gaps().compactedExposedBy(position).allMatch(quiet::contains);
+        return !search.isDone()
+                || !trims.archive.gaps().compactedExposedBy(position).allMatch(quiet::contains);
     }
 
     /** The series of those found so far. */

@@ -182,7 +182,10 @@ final class Trimmer {
                 : Long.MAX_VALUE;
         if (trims.forcedEnd() > start) {
             if (forcedStep == null || forcedStep.position <= start) {
-                forcedStep = new ForcedStep(trims, retention.reach(trims.forcedEnd()), leadership.loop().nowNs());
+                forcedStep = new ForcedStep(
+                        trims,
+                        retention.reach(trims.forcedEnd()),
+                        leadership.loop().nowNs());
             }
             forceOnceSampled(forcedStep);
         } else if (mayPrepareAhead && trims.index.isTrimPointOutrun(due)) {

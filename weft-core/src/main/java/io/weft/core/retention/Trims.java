@@ -62,12 +62,14 @@ public final class Trims implements RootPart {
     record PrepareTrim(long position, @Added @Since(5) boolean atEnd) implements Request<Done>, Upgrade.Format4 {}
 
     /**
- * Moves the log's start, if that is due and either prepared or forced.
- *
- * @param quiet in order, the series of the kept topics that are known to lose nothing by it
- */
+     * Moves the log's start, if that is due and either prepared or forced.
+     *
+     * @param quiet in order, the series of the kept topics that are known to lose nothing by it
+     */
     @Tag(0x58D2B74F)
-    record TrimLog(long position, boolean forced, @Added @Since(7) long[] quiet) implements Request<Trimmed>, Upgrade.Format4 {}
+    record TrimLog(
+            long position, boolean forced, @Added @Since(7) long[] quiet)
+            implements Request<Trimmed>, Upgrade.Format4 {}
 
     /** Like {@link RequestedTrim.Declare}, for a trim that waits for no indexer. */
     @Tag(0x0C91F5A3)

@@ -166,8 +166,8 @@ class ForcedTrimOfKeptTopicsTest {
         changeTableAndForceTrim();
         log.world.objectStore().refuse(null);
 
-        assertThat(catchThrowable(() -> assertThat(KeptLog.live(log.read("table")))
-                        .isSubsetOf(KeptLog.live(log.sent("table")))))
+        assertThat(catchThrowable(
+                        () -> assertThat(KeptLog.live(log.read("table"))).isSubsetOf(KeptLog.live(log.sent("table")))))
                 .matches(thrown -> thrown == null || thrown instanceof TrimmedException);
     }
 

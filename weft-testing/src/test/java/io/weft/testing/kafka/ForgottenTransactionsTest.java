@@ -110,8 +110,8 @@ class ForgottenTransactionsTest {
     /** Copies all input that the group has yet to read, in one transaction. */
     private void work() {
         Transactor transactor = desk.await(desk.weft.transactor("worker").openAsync());
-        Reader reader =
-                desk.await(desk.weft.reader().topics(IN.topic()).group("billing").openAsync());
+        Reader reader = desk.await(
+                desk.weft.reader().topics(IN.topic()).group("billing").openAsync());
         List<Message> input = new ArrayList<>();
         for (int polls = 0; polls < 200; polls++) {
             desk.run(10);
@@ -125,7 +125,11 @@ class ForgottenTransactionsTest {
 
     private void commit(TopicPartition partition, long offset) {
         ProducerEpoch producer = desk.open("t");
-        desk.make(desk.connect(1), producer.add(OUT), ProducerDesk.send(producer, 0, "up to " + offset), producer.add(GROUP));
+        desk.make(
+                desk.connect(1),
+                producer.add(OUT),
+                ProducerDesk.send(producer, 0, "up to " + offset),
+                producer.add(GROUP));
         desk.make(desk.toGroup(), producer.offset(GROUP, partition, offset));
         desk.make(desk.connect(1), producer.end(true));
         desk.run(2_000);

@@ -61,7 +61,9 @@ final class RemovalCheck {
 
     /** The log's start has yet to pass it. Nothing below it may be lost. */
     void onForcedGap(long from, long to) {
-        assertThat(to).as("the end of a gap, which only a forced trim may leave").isLessThanOrEqualTo(stage.mandate.forcedTo);
+        assertThat(to)
+                .as("the end of a gap, which only a forced trim may leave")
+                .isLessThanOrEqualTo(stage.mandate.forcedTo);
         ledger.add(new Removal(
                 stage.world.nowNs(),
                 "the forced trim to " + to,

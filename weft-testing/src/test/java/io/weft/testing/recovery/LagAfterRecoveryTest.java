@@ -18,7 +18,8 @@ class LagAfterRecoveryTest {
         DamagedArchive damaged = new DamagedArchive(log);
         log.create("orders", hasObjectStore ? Map.of() : Map.of("retention.time", "unlimited", "index.keys", "true"));
         log.publish("orders", 100);
-        log.cluster.await(log.weft.reader().topics("orders").group("billing").from(10).openAsync());
+        log.cluster.await(
+                log.weft.reader().topics("orders").group("billing").from(10).openAsync());
         log.awaitArchive("all is archived", archive -> archive.end() == 100);
         damaged.lose(damaged.batchesOf(log.sent().get(50)));
         damaged.recover();

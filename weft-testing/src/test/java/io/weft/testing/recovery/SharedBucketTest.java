@@ -132,7 +132,43 @@ class SharedBucketTest {
         assertThat(objects()).containsAll(listed);
     }
 
-    /** A second run of one seed has the same memory. The original is paused, so the bucket is as the clone alone leaves it. */
+    /** To its processes, a clone with their memory is a pause, or a step of the clock if the monotonic one stood still. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatWakesFromASnapshotOfTheirMemory(boolean onlyTheTimeOfDayJumps) {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        Set<String> listed = objects();
+
+        if (onlyTheTimeOfDayJumps) {
+            cluster.machines().forEach(machine -> machine.stepClock(ofSeconds(60)));
+        } else {
+            pause(VOTERS);
+        }
+        log.trimAll();
+        log.world.run(ofSeconds(20));
+
+        assertThat(objects()).containsAll(listed).anyMatch(name -> name.startsWith("shared/"));
+        assertThat(log.awaitArchive("it is there", archive -> true).holds())
+                .singleElement()
+                .matches(Status.Hold::awaitsRelease);
+    }
+
+    @Test
+    void votersThatPauseInTurnTakeNoHold() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+
+        for (int voter : VOTERS) {
+            pause(List.of(voter));
+            cluster.awaitHealthy();
+            log.world.run(ofSeconds(5));
+        }
+
+        assertThat(log.awaitArchive("it is there", archive -> true).holds()).isEmpty();
+    }
+
+    /** A second run of one seed is a clone that sees no pause. The original is paused, so the bucket is as the clone alone leaves it. */
     @Test
     @ExpectedToFail(
             value = "journal/bugs/bucket-device-clone-deletes-objects.md",
@@ -318,6 +354,12 @@ class SharedBucketTest {
         long end = log.cluster.status().end();
         log.awaitArchive("all is archived", archive -> archive.end() == end);
         log.world.run(ofSeconds(5));
+    }
+
+    private void pause(List<Integer> nodes) {
+        nodes.forEach(node -> cluster.machine(node).pause());
+        cluster.world().run(ofSeconds(8));
+        nodes.forEach(node -> cluster.machine(node).resume());
     }
 
     private Set<String> objects() {
