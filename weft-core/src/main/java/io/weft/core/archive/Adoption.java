@@ -79,7 +79,7 @@ final class Adoption implements RootPart {
 
     /** Series that are being emptied go first, so that the last edit comes after theirs. A file that stays missing must not always be the first. */
     Stream<Task> due(RandomGenerator random) {
-        if (archive.endedSeries().findAny().isPresent()) {
+        if (archive.kept.endedSeries(archive.holds).findAny().isPresent()) {
             return Stream.empty();
         } else if (reached != null) {
             return Stream.of(new Task(Task.Kind.ADOPT, reached.series(), reached.to(), 0));

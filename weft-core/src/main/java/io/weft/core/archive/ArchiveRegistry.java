@@ -46,7 +46,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,11 +270,6 @@ public final class ArchiveRegistry implements RootPart {
 
     boolean hasObjects() {
         return hasObjects;
-    }
-
-    /** Those whose files are all to be freed. */
-    Stream<Long> endedSeries() {
-        return Stream.concat(kept.dropped().stream(), holds.endedSeries().stream());
     }
 
     /** Objects by which a job can tell the cluster's store. Once nothing in it is needed any more, any store will do. */

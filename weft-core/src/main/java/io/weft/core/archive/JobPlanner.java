@@ -344,7 +344,9 @@ final class JobPlanner {
                         when(
                                 archive.hasExpiredLogFiles(),
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
-                        archive.endedSeries().map(series -> new Task(kind, series, 0, Long.MAX_VALUE)));
+                        archive.kept
+                                .endedSeries(archive.holds)
+                                .map(series -> new Task(kind, series, 0, Long.MAX_VALUE)));
             case FOLD ->
                 when(
                         manifest.edits() >= FOLDED_EDITS

@@ -55,6 +55,11 @@ final class KeptTopics {
         return all().stream().mapToLong(KeptTopic::end).min().orElse(Long.MAX_VALUE);
     }
 
+    /** Those whose files are all to be freed: of topics that are no longer kept, and of holds that have ended. */
+    Stream<Long> endedSeries(HoldTable holds) {
+        return Stream.concat(dropped.stream(), holds.endedSeries().stream());
+    }
+
     SortedSet<Long> dropped() {
         return dropped;
     }
