@@ -60,4 +60,5 @@ A recount cannot tell a trimmed batch from a dead one, so here trimmed ones are 
 - A proposal has 16 bytes for each segment, where it had 12. The catalog takes about 24 bytes more for each segment, on the heap with its snapshot.
 - A broker reads a wasteful copy once more, writes its live part again, and reads the epochs that it spans.
 - Repair, a standby and a backup carry fillers as zeros, and a backup stores them. Under the same limit that is as many times more as there were dead bytes.
+- Neither the cost to plain publishes nor the speed of thinning has been timed.
 - While a transaction is open, nothing is thinned in its segments. So a small one that shares them with an aborted large one keeps those bytes, and is aborted too if they would fill a disk.

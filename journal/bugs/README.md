@@ -85,6 +85,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [txn-aborted-bytes-trim-acknowledged](txn-aborted-bytes-trim-acknowledged.md) | Aborting a large transaction had retention delete acknowledged messages |
 | [keep-conflicts-trim-acknowledged](keep-conflicts-trim-acknowledged.md) | Conditional publishes that conflicted had retention delete acknowledged messages |
 | [standby-promotion-trims-what-it-had](standby-promotion-trims-what-it-had.md) | A standby that was promoted while it caught up deleted the log that it had |
+| [fixes-dead-standby-stores-fillers](fixes-dead-standby-stores-fillers.md) | A new standby stored the primary's fillers in full, and filled disks that the primary fitted on |
 | [txn-large-transaction-leaves-disks-full](txn-large-transaction-leaves-disks-full.md) | A large transaction filled the disks unhindered, and they stayed full after its abort |
 | [report-spring-skips-input-at-rebalance](report-spring-skips-input-at-rebalance.md) | Spring's transactional listener skipped input when a member joined |
 | [report-topic-deletion-loses-flinks-other-records](report-topic-deletion-loses-flinks-other-records.md) | Deleting one topic made Flink lose checkpointed records of another |

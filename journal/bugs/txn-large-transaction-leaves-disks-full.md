@@ -6,7 +6,7 @@
 
 **Cause.** One plain batch gave a segment a mark. The guard then saw nothing that an abort would free, and it was right, since the segment stayed whole.
 
-**Fix.** Brokers [thin out](../dead-bytes.md) aborted batches, and the guard counts what has no position in pinned segments. The same case now ends with 17 MiB on the disk.
+**Fix.** Brokers [thin out](../dead-bytes.md) aborted batches, and the guard counts what has no position in pinned segments. The same case now ends with 17 to 50 MiB on the disk.
 The guard chose by the number of segments, which could hit a long, small transaction in place of the large one. It now weighs each one's own bytes too.
 
 **Test.** `DeadBytesTest.aRunawayBesidePlainBatchesIsAbortedAloneAndItsRoomComesBack`.

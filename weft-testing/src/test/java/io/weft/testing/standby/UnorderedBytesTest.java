@@ -75,12 +75,12 @@ class UnorderedBytesTest {
     @Test
     void aNewStandbyNeedsRoomOnlyForWhatHasPositions() {
         Stream.of(sites.east, sites.west)
-                .forEach(site -> site.set("segment.bytes", "512KiB").set("disk.reserved.bytes", "8MiB"));
+                .forEach(site -> site.set("segment.bytes", "1MiB").set("disk.reserved.bytes", "8MiB"));
         sites.east.start();
         weft = sites.client(sites.east);
         sites.east.await(weft.admin().topics().create("claims", Map.of("conditional", "true")));
-        for (int call = 0; call < 1_000; call++) {
-            sites.east.await(weft.publishIf("claims", new byte[] {(byte) (call / 10)}, 0, new byte[50_000]));
+        for (int call = 0; call < 2_000; call++) {
+            sites.east.await(weft.publishIf("claims", new byte[] {(byte) (call / 10)}, 0, new byte[40_000]));
         }
         sites.world.run(ofSeconds(30));
 
@@ -88,7 +88,7 @@ class UnorderedBytesTest {
         sites.west.start();
         sites.awaitCaughtUp(sites.west);
 
-        assertThat(sites.readAll(sites.west)).hasSize(100).isEqualTo(sites.readAll(sites.east));
+        assertThat(sites.readAll(sites.west)).hasSize(200).isEqualTo(sites.readAll(sites.east));
     }
 
     private void start() {
