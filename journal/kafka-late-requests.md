@@ -76,3 +76,9 @@ A plain commit on a connection that is older than a transaction's is refused onl
 Seeds 1 to 3 pass with Java's client, librdkafka 2.13 and kafkajs, at 100 transactions each. On 0.6, with 40, librdkafka was fenced and kafkajs got `DUPLICATE_SEQUENCE_NUMBER`, and only Java's client passed.
 
 Two races are Kafka's alone, and the programs avoid them there. kafkajs does not repeat an `AddOffsetsToTxn` that meets the last transaction's markers. librdkafka once ended with `INVALID_TXN_STATE` at an abort with sends in flight.
+
+## Speed
+
+`weft bench transactions --kafka --workers 4` ran for 6 s on three nodes, in turn with 0.6, on four cores of a machine that was heavily loaded. It makes no aborts.
+Release 0.6 made 95, 148 and 206 commits a second, and this one 133, 141 and 132. The noise is larger than any difference, so this wants repeating on idle cores.
+A producer that has never aborted makes no more requests than before.
