@@ -8,6 +8,7 @@ These asserted [the aborts that lost data](bugs/report-spring-skips-input-at-reb
 | --- | --- |
 | `LateTransactionRequestsTest.theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit` and `aCommitThatComesInTimeIsSeenByTheSuccessor` | `TransactionsInRebalanceTest`. The successor waits for the commit or the timeout, at its assignment or at its offsets |
 | `TransactionalProducersTest.deletingAGroupAbortsATransactionThatHasOffsetsThere` | `AbortedProducersTest.aGroupsDeletionWaitsForATransactionThatHasOffsetsThere` |
+| `KafkaTransactors`, in the product simulation | It went on after any abort by the cluster, since all were told as fencings. It now knows the new code for them too, which seed 3 got for a held-up request |
 | `CopierSimulation` | Its copiers abort and go on after an admin's abort, where they were fenced. Its checks, seeds and faults are the same |
 # Tests that release 0.7 replaced
 

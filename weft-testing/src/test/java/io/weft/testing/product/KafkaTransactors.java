@@ -107,12 +107,12 @@ final class KafkaTransactors {
                 .exceptionallyCompose(thrown -> lastCommit());
     }
 
-    /** A producer that is fenced raises its epoch. */
+    /** A producer whose transaction the cluster has aborted, as for a request that was held up, raises its epoch. */
     private <T> void when(CompletableFuture<T> answer, SimProducer producer, Consumer<T> then) {
         answer.whenComplete((value, thrown) -> stage.world.after(Duration.ZERO, () -> {
             if (thrown == null) {
                 then.accept(value);
-            } else if (Set.of(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_EPOCH)
+            } else if (Set.of(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_EPOCH, Errors.TRANSACTION_ABORTABLE)
                     .contains(Errors.forException(thrown))) {
                 stage.note("Kafka's transaction was aborted");
                 when(producer.init(TIMEOUT), producer, opened -> begin(producer));
