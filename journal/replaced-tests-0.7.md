@@ -18,6 +18,7 @@ These are all such changes since 0beb6ea7, apart from new arguments, new format 
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
 | `FailbackTest.anOldPrimaryThatWasNeverToldStopsOrderingAndFailsBackOnceTheNewOneHasNoOtherStandby` | It kept the old primary untold by [a bug](bugs/standby-stops-telling-old-primary.md). It now does so by a detach, and asserts the same | Not checked yet |
+| The product simulation's `RootWatch` | It passed over a topic's record whose version the old primary had used too, and so missed the floor that [a promotion raises](bugs/standby-promotion-undeletes.md). Seeds 18, 20 and 64016 then took messages of 42 s, with a retention of 40 s, for needed. It now takes every higher floor, and checks it like any other | Not checked yet |
 | `SwitchAndPromotionTest.aPrimaryWaitsAtTheCeilingUntilItsStandbyReturnsOrIsDetached` | It took the ceiling from where a promotion would go on, which is now [far higher](bugs/standby-promoted-unawares.md). It asks the same of the standby's end plus the window | Not checked yet |
 | `ChangingFaultsTest.loweringDropsTheVotersThatAreDown` | It destroyed f voters 280 ms after the first start, while status still listed a third as absent, which is f+1. It now waits until the cluster is whole | Not checked yet |
 | `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts, and passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | Not checked yet |

@@ -12,6 +12,8 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [record-kept-message-blocks-trim-of-full-disks](record-kept-message-blocks-trim-of-full-disks.md) | One kept message can make full disks impossible to trim |
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
+| [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
+| [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
 | [standby-stays-behind-on-full-links](standby-stays-behind-on-full-links.md) | On links that are 90% full, a standby does not catch up under load, and a switch waits |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
@@ -355,10 +357,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [standby-window-stops-bounding-the-loss](standby-window-stops-bounding-the-loss.md) | `follow.window` stopped bounding the loss after two switches, or when it was lowered |
 | [standby-lag-forgotten-at-election](standby-lag-forgotten-at-election.md) | After an election, the primary said that a dead standby was a second behind |
 | [standby-switch-to-stopped-log](standby-switch-to-stopped-log.md) | A switch handed a healthy log to a standby that had lost segments |
-| [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promoted-unawares](standby-promoted-unawares.md) | Promoting a detached standby, or both sides of a switch, gave positions twice |
 | [standby-hole-counts-as-lost-messages](standby-hole-counts-as-lost-messages.md) | A promotion's hole counted as 2^40 unread messages, and its trim stopped readers |
-| [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
 | [standby-kafka-member-stays-at-old-primary](standby-kafka-member-stays-at-old-primary.md) | After a switch, a Kafka group's member kept its partitions at the old primary, and a transactional producer hung |
 | [standby-stops-telling-old-primary](standby-stops-telling-old-primary.md) | A promoted cluster that took a new standby never told its old primary |
 | [standby-takes-over-and-keeps-less](standby-takes-over-and-keeps-less.md) | A standby that kept less than its primary took over, and messages and offsets were deleted |

@@ -9,6 +9,6 @@
 **Fix.** The standby's leader notes how long ago that cut came, by its monotonic clock, and the promotion ages the log by that before anything is served. It waits a second first, since a cut's clock is up to a tick old.
 At most 10 s count. Counting all would hide whatever a cut-off primary had. But it would also delete a backlog that nobody could consume while the primary was down, where a cluster that restarts keeps it. The standby cannot tell the two apart, so it keeps.
 
-**Test.** `AfterAPromotionTest.whatThePrimaryHidJustBeforeItWasLostStaysHiddenAndAnOutageAgesNothingMuch`.
+**Test.** The long separation is expected to fail, in the same class as `AfterAPromotionTest.whatThePrimaryHidJustBeforeItWasLostStaysHiddenAndAnOutageAgesNothingMuch`.
 
 **Cost.** A promotion takes at least a second. What a primary expired during a longer separation still comes back, as does what an admin deleted. The log's own trim follows the promotion by a moment.

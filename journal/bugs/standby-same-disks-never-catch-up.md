@@ -1,6 +1,6 @@
 # A standby with the primary's disks never caught up after the log had turned over
 
-**Fixed.** Found by an independent test of release 0.6, with real processes.
+**Fixed, unless a topic outlives the log.** Found by an independent test of release 0.6, with real processes.
 
 **How it showed.** With disks that were 60% full, it stayed at position 180 of 360 for good, and advised a trim that it refuses.
 

@@ -171,7 +171,8 @@ final class RootWatch {
                 }
             }
             Topic newest = stage.records.get(topic.name());
-            if (newest == null || topic.version() > newest.version()) {
+            // A promoted cluster uses the versions again that its old primary gave after the last cut.
+            if (newest == null || topic.version() > newest.version() || topic.floor() > newest.floor()) {
                 stage.records.put(topic.name(), topic);
                 stage.ledger.noteCompaction(
                         topic.name(), stage.world.nowNs(), topic.settings().compact());

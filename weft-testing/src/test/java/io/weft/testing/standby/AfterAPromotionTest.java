@@ -20,6 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion's hole is no message, and what had expired does not come back. */
 class AfterAPromotionTest {
@@ -79,6 +80,19 @@ class AfterAPromotionTest {
 
         assertThat(keptOf(sites.west, "brief")).isEmpty();
         assertThat(keptOf(sites.west, "lasting")).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/standby-promotion-undeletes.md")
+    void whatThePrimaryHidDuringALongSeparationStaysHidden() {
+        sites.east.await(sites.client(sites.east).admin().topics().create("brief", 1, Map.of("retention.time", "30s")));
+        sites.publish(sites.publisher(sites.east), "brief", 0, 6);
+        sites.awaitCaughtUp(sites.west);
+        sites.separate();
+        sites.world.run(ofSeconds(40));
+        sites.promote(sites.west);
+
+        assertThat(keptOf(sites.west, "brief")).isEqualTo(keptOf(sites.east, "brief"));
     }
 
     private SortedMap<Long, String> keptOf(SimCluster cluster, String topic) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby with its primary's disks, which are over half full, comes back after the log has turned over. */
 class StandbyRoomTest {
@@ -69,18 +70,29 @@ class StandbyRoomTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/standby-same-disks-never-catch-up.md")
+    void itCatchesUpBesideATopicWhichOutlivesTheLog() {
+        turnOverBesideAKeptTopic();
+        sites.awaitCaughtUp(sites.west);
+    }
+
+    @Test
     void itKeepsTheOnlyCopiesThatItHasOfATopicWhichOutlivesTheLogAndBothSidesSaySo() {
+        turnOverBesideAKeptTopic();
+
+        sites.east.awaitStatus(
+                "it says why", report -> report.pairing().problem().contains("topics that outlive the log"));
+        assertThat(sites.west.status().end()).isEqualTo(TURN);
+    }
+
+    private void turnOverBesideAKeptTopic() {
         sites.start()
                 .east
                 .await(sites.client(sites.east)
                         .admin()
                         .topics()
                         .create("kept", 1, Map.of("retention.time", "unlimited")));
-        turnOver(DISK_BYTES);
-
-        sites.east.awaitStatus(
-                "it says why", report -> report.pairing().problem().contains("topics that outlive the log"));
-        assertThat(sites.west.status().end()).isEqualTo(TURN);
+        turnOver(DISK_BYTES * 4 / 5);
     }
 
     private void turnOver(long diskBytes) {
