@@ -1,13 +1,39 @@
 # Bugs
 
-Each file says how the bug showed, its cause, its fix, its test and what the fix cost.
+Each file says how the bug showed and its cause. For a fixed bug it also gives the fix, its test and its cost.
 
 ## Open, in whole or in part
 
-Each has a line under the [known issues](../../docs/known-issues.md), and an `@ExpectedToFail` test unless its file says otherwise.
+Each has a line under the known issues of the [README](../../README.md#known-issues) or the [manual](../../docs/known-issues.md). Some have an `@ExpectedToFail` test, and many have no test yet.
 
 | Bug | What happened |
 | --- | --- |
+| [thin-reader-opened-at-start-misses-restore](thin-reader-opened-at-start-misses-restore.md) | A reader that opens while its node starts has no history, and skips messages after a restore |
+| [thin-open-streams-cross-a-recovery-untold](thin-open-streams-cross-a-recovery-untold.md) | Readers and members over HTTP go on through a recovery with no error |
+| [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` has emptied is still delivered to Weft's readers |
+| [ops-racks-min-accepted-and-ignored](ops-racks-min-accepted-and-ignored.md) | `racks.min=2` is accepted and shown where it has no effect |
+| [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
+| [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
+| [use-lag-of-compacted-topic-is-called-exact](use-lag-of-compacted-topic-is-called-exact.md) | A group's lag counts what compaction has dropped, and is called exact |
+| [use-stopped-pool-is-blamed-on-a-message](use-stopped-pool-is-blamed-on-a-message.md) | A pool that was stopped in good order is blamed on a message that none of it saw |
+| [fixes-dead-upgrade-leaves-aborted-bytes-for-good](fixes-dead-upgrade-leaves-aborted-bytes-for-good.md) | Segments that a transaction holds during the upgrade to 0.7 count as empty, and the disks fill |
+| [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
+| [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
+| [ops-recovery-hangs-on-racks-min](ops-recovery-hangs-on-racks-min.md) | With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room |
+| [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
+| [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
+| [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |
+| [read-readers-never-leave-full-relays](read-readers-never-leave-full-relays.md) | Readers never leave a relay whose link is full, and fall out of retention |
+| [read-top-relay-overloads-on-equal-links](read-top-relay-overloads-on-equal-links.md) | On equal links with room in all, the top relay is overloaded and readers fall out of retention |
+| [use-retrying-workers-repeat-jobs-when-one-joins](use-retrying-workers-repeat-jobs-when-one-joins.md) | `RetryingWorker` repeats hundreds of jobs, out of their keys' order, when a worker joins |
+| [thin-member-that-drops-lost-work-never-rejoins](thin-member-that-drops-lost-work-never-rejoins.md) | An evicted member that drops its lost work never joins again |
+| [stress-early-batches-starve-named-publishers](stress-early-batches-starve-named-publishers.md) | Early batches fill a node's memory for HTTP, so the batches that they wait for are refused |
+| [thin-slow-uplink-stops-named-publisher](thin-slow-uplink-stops-named-publisher.md) | On an uplink of 2 Mbit/s, a named publisher with a backlog stores almost nothing, and stops |
+| [thin-long-blocking-job-is-repeated](thin-long-blocking-job-is-repeated.md) | A job that blocks for longer than the client's timeout is done two or three times |
+| [thin-one-hung-node-fails-new-readers](thin-one-hung-node-fails-new-readers.md) | With one node hung, new readers that begin there wait a minute and fail |
+| [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | If the disks of most voters are full but the leader's is not, new topics can outgrow the room that is kept for the root's log, and stop the root |
+| [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | After a crash between its offsets and its commit, a restarted kafkajs program waits until its old transaction times out |
+| [kafka-transaction-errors](../kafka-transaction-errors.md) | If Weft aborts a transaction between Streams' offsets and its commit, that thread ends. Its output stays exact |
 | [record-forced-trim-brings-back-deleted-keys](record-forced-trim-brings-back-deleted-keys.md) | A forced trim past a stuck archive brings older values back |
 | [record-kept-message-blocks-trim-of-full-disks](record-kept-message-blocks-trim-of-full-disks.md) | One kept message can make full disks impossible to trim |
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |

@@ -2,7 +2,7 @@
 
 **Open.** They pass over nothing untold. Those that fell behind the log's start got `TrimmedException`.
 
-**What to do.** Keep minutes of log, and give relays equal links.
+**What to do.** Keep minutes of log, and leave room on every relay's link. [Equal links are not enough](read-top-relay-overloads-on-equal-links.md). [A small run](read-readers-never-leave-full-relays.md) shows why readers stay.
 
 **How it showed.** In [ten minutes at full size](../where-the-time-goes.md#ten-minutes-at-full-size), 13 of 75 client machines had deliveries over 2 s late for half a minute or more, and up to 196 s in all.
 Those clients had good links and were under 60% busy where we looked. The five weakest relays had links of 66 to 96 MB/s, against a usual 229, and the weakest sent 59.

@@ -1,0 +1,13 @@
+# Late readers of a topic crowd the brokers and lose ground, while the relays stay idle
+
+**Open.** Found by an independent test of readers on shaped links.
+
+**How it shows.** The relays sent nothing for 40 s or more. Readers fell 30 s behind, and acknowledgements 15 s. With 32 readers, retention overtook them.
+
+**To stage it.** Publish 4 MB/s to three brokers with links of 14 MB/s, beside three relays with no limit. Let twelve clients open the topic 10 s back. With `useRelays(true)`, all catch up within 10 s.
+
+**Cause.** `PlannedSource` follows the advice to use a relay only if the reader shares keys or has reached the log's end, which such a crowd cannot do without relays.
+
+**Fix to try.** Let late readers use relays. Without that condition the run passes.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# Early batches fill a node's memory for HTTP, so the batches that they wait for are refused
+
+**Open.** Found by an independent stress test.
+
+**How it shows.** After 66 s, 155 of 384 messages were stored, and thirteen publishers had stopped with "this node has no memory for more requests over HTTP". Without names, or with eight times the memory, all takes 8 s.
+
+**To stage it.** Give three nodes the memory of 1 GiB machines. Let sixteen named Python publishers each send 24 messages of 900 KB.
+
+**Cause, from reading the code.** `PublishRequest` admits bodies in any order. A batch that is stored but early keeps its memory in `RelaySender` for 10 s. So `http_requests` fills with batches whose predecessors get 503, and their repeats fill it again.
+
+**Fix to try.** Admit a name's oldest batch first, and let clients send less at once when answers are late.
+
+**Test.** None yet.
