@@ -1,73 +1,75 @@
-# Which tests were replaced in 0.7, and why?
+# Which tests did release 0.7 replace?
 
-## Kafka's transactions at rebalances and deletions
+A fault test that fails is replaced only if the test itself is wrong, or a fix has changed its promise. The new one must be as strict.
+These are all changes to tests and their helpers since 0beb6ea7, apart from new arguments, new format numbers, longer pinned records, moved code, added checks, and expected failures that now pass unchanged.
 
-These asserted [the aborts that lost data](bugs/report-spring-skips-input-at-rebalance.md). Nobody else has checked their replacements yet.
+The reasons are the authors'. The verdicts are those of a second reader, a model that wrote none of the changes. It read both versions of each, and ran none.
+Five are **weaker**, and each of those says what would mend it.
 
-| Test | Now |
-| --- | --- |
-| `LateTransactionRequestsTest.theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit` and `aCommitThatComesInTimeIsSeenByTheSuccessor` | `TransactionsInRebalanceTest`. The successor waits for the commit or the timeout, at its assignment or at its offsets |
-| `TransactionalProducersTest.deletingAGroupAbortsATransactionThatHasOffsetsThere` | `AbortedProducersTest.aGroupsDeletionWaitsForATransactionThatHasOffsetsThere` |
-| `KafkaTransactors`, in the product simulation | It went on after any abort by the cluster, since all were told as fencings. It now knows the new code for them too, which seed 3 got for a held-up request |
-| `CopierSimulation` | Its copiers abort and go on after an admin's abort, where they were fenced. Its checks, seeds and faults are the same |
-# Tests that release 0.7 replaced
+## Kafka's transactions
 
-A fault test that fails is replaced only if the test itself is wrong, or a design decision has changed its promise. Someone who did not write the change checks that the new one is as strict.
-These are all such changes since 0beb6ea7, apart from new arguments, new format numbers, added checks, and expected failures that now pass unchanged.
+The first two rows asserted [the aborts that lost data](bugs/report-spring-skips-input-at-rebalance.md), and the next two expected every abort as a fencing.
 
-| Test | What was wrong, and what it asks now | Verdict |
+| Test | What changed, and why | Verdict |
 | --- | --- | --- |
-| `FailbackTest.anOldPrimaryThatWasNeverToldStopsOrderingAndFailsBackOnceTheNewOneHasNoOtherStandby` | It kept the old primary untold by [a bug](bugs/standby-stops-telling-old-primary.md). It now does so by a detach, and asserts the same | Not checked yet |
-| The product simulation's `RootWatch` | It passed over a topic's record whose version the old primary had used too, and so missed the floor that [a promotion raises](bugs/standby-promotion-undeletes.md). Seeds 18, 20 and 64016 then took messages of 42 s, with a retention of 40 s, for needed. It now takes every higher floor, and checks it like any other | Not checked yet |
-| `SwitchAndPromotionTest.aPrimaryWaitsAtTheCeilingUntilItsStandbyReturnsOrIsDetached` | It took the ceiling from where a promotion would go on, which is now [far higher](bugs/standby-promoted-unawares.md). It asks the same of the standby's end plus the window | Not checked yet |
-| `ChangingFaultsTest.loweringDropsTheVotersThatAreDown` | It destroyed f voters 280 ms after the first start, while status still listed a third as absent, which is f+1. It now waits until the cluster is whole | Not checked yet |
-| `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts, and passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | Not checked yet |
-| `ChangingFaultsTest` and `LateCopiesTest`, where they raise f beyond [the new limit](bugs/record-old-voter-after-raise-reuses-positions.md) | Their steps are the same, on a cluster that is let off the limit as 0.6's were | Not checked yet |
-
-## Kafka's late requests
-
-| Test | Now |
-| --- | --- |
-| `LateTransactionRequestsTest.aBatchThatWasGivenUpStaysOutOfTheNextTransaction` | Its second late batch came on a connection that was made after the abort, where [none can](kafka-late-requests.md). That connection is now made before. The assertions are the same |
-| `SimProducer` | It leaves a connection that the listener has ended, as real clients do |
-# Tests that 0.7 changed
-
-Each encoded a bug, or an answer that a fix has changed.
+| `LateTransactionRequestsTest.theSuccessorOfAFrozenMemberIsAssignedOnlyOnceItsTransactionCanNoLongerCommit` and `aCommitThatComesInTimeIsSeenByTheSuccessor` | Replaced by `TransactionsInRebalanceTest`. The successor waits for the commit or the timeout, at its assignment or at its offsets | The promise changed, and for consumers the new tests are stricter. **Weaker** for other groups: the old ones had the protocol type `test`. `HandOver` finds no partitions in such a group's assignments, so its successor is no longer held, and no test says so. To mend it, hold all its members while it has held offsets, or state the limit and test that |
+| `TransactionalProducersTest.deletingAGroupAbortsATransactionThatHasOffsetsThere` | Replaced by `AbortedProducersTest.aGroupsDeletionWaitsForATransactionThatHasOffsetsThere` | The promise changed. As strict, and it also asks that no offset outlives the deletion |
+| `KafkaTransactors`, in the product simulation | It went on after any abort by the cluster, since all were told as fencings. It now knows the new code for them too, which seed 3 got for a held-up request | As strict. Neither version asks whether an abort had a cause |
+| `CopierSimulation` | Its copiers abort and go on after an admin's abort, where they were fenced. Its checks, seeds and faults are the same | As strict. A refused commit must now also be absent from the log |
+| `LateTransactionRequestsTest.aBatchThatWasGivenUpStaysOutOfTheNextTransaction` | Its second late batch came on a connection that was made after the abort, where [none can](kafka-late-requests.md). That connection is now made before. The assertions are the same | The old one was wrong. As strict |
+| `SimProducer` | It leaves a connection that the listener has ended, as real clients do | As strict. What it sent there before still arrives |
 
 ## Kafka's offsets after a renumbering
 
 [A loss that is not sure](renumbered-offsets.md#where-the-counts-are-gone) now gets `CORRUPT_MESSAGE`, for which no client resets.
 
-| Test | Change | Why |
+| Test | What changed, and why | Verdict |
 | --- | --- | --- |
-| `OffsetsBelowTheDisksTest` with no count left, and `RenumberedOffsetsTest` after a recovery gives up records | That error, where records were accepted | They allowed an untold loss |
-| `ReusedOffsetsTest.norDoesAConsumerThatHasNotCommitted` | That error, and all kept records after a seek. It was expected to fail | Records would hide its twin's loss |
-| Six more of `RenumberedOffsetsTest`, and one of `ForcedTrimBeforeRecoveryTest` | That error, where "out of range" was required | A consumer that has lost nothing can hold the same number |
-| Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can | A consumer that has lost records meets the same state |
-| `KafkaTrimsTest.afterAForcedTrimAndTheNextNoOffsetSkipsARecord` | A kept record's old offset is never out of range, and gets that error only if its number was used twice | It let any offset be out of range |
-| The product simulation's `KafkaFollower` | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records | It excused both faults |
-
-## Kafka's topic settings
-
-`KafkaAdminTest.aSettingThatWouldNotHoldIsRefused` had three values that are [accepted now](bugs/client-mirror-never-syncs-settings.md): `max.message.bytes=100000000`, `remote.storage.enable=true` and `message.timestamp.after.max.ms=1000`.
-It has a malformed value of each in their place. `CopiedSettingsTest` shows what holds for the valid ones. Nobody else has checked that yet.
-
-`KafkaTopicIdsTest.aDeletionGivesEitherANameOrAnId` now connects after its topic is created. On busy cores it failed once with a closed connection, which is what the guard against late deletions does after a second's silence. Its assertions are the same.
-| `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | Not checked yet |
-| `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | Not checked yet |
-## Kafka's held admin calls
-
-| Test | Change | Why |
-| --- | --- | --- |
-| Two of `KafkaLateChangesTest` that need a deletion to pass at its first try | The listener learns of the topic before the connection opens, as in `KafkaTimelyChangesTest`. The assertions are the same | A creation that is learned within a silence now [refuses a client that retries](bugs/kafka-held-change-on-open-connection.md), also in the first second |
+| `OffsetsBelowTheDisksTest` with no count left, and `RenumberedOffsetsTest` after a recovery gives up records | That error, where records were accepted. They allowed an untold loss. The expected failure `itIsToldEvenIfNoCountIsLeft` is merged into the first | The old ones were wrong. Stricter |
+| `ReusedOffsetsTest.norDoesAConsumerThatHasNotCommitted` | That error, and all kept records after a seek. It asked for records, and was expected to fail. Records would hide its twin's loss | The old one could not be met. The new one is exact, and passes |
+| Six more of `RenumberedOffsetsTest`, and `ForcedTrimBeforeRecoveryTest.aConsumerIsStillToldOfWhatTheTrimTook` | That error, where "out of range" was required. A consumer that has lost nothing can hold the same number | The promise changed. As strict: each allows one answer, and the sure losses beside them must still be out of range |
+| Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can. A consumer that has lost records meets the same state | The promise is narrower, by design: a consumer that has lost nothing is stopped in these four. The tests are as strict, and also ask what it gets after a seek |
+| `KafkaTrimsTest.afterAForcedTrimAndTheNextNoOffsetSkipsARecord` | A kept record's old offset is never out of range, and gets that error only if its number was used twice. It let any offset be out of range | Stricter |
+| `KafkaFollower`, in the product simulation | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records. It excused both faults | Stricter. The error is accepted just where the silent skip was. It needs no loss, so a needless stop there goes unseen |
 
 ## Forced trims of kept topics
 
-Two tests staged their loss by forcing a trim of messages that the object store had, which [loses nothing now](bugs/tools-forced-trim-empties-archived-topic.md). They take the store away instead, so offsets jump. Nobody else has checked that yet.
+Two tests staged their loss by forcing a trim of messages that the object store had, which [loses nothing now](bugs/tools-forced-trim-empties-archived-topic.md). They take the store away instead, so offsets jump.
 
-| Test | What it asserts now |
-| --- | --- |
-| `KafkaArchiveTest.aForcedTrimInTheStoreMovesTheEarliestOffsetAndBoundsLagAndLoss` | The same, with the offsets after the jump |
-| `ArchivedCountsTest.aLossIsStillToldWhenTheFilesAroundItAreTidied` | The earliest offset after the jump, and for a lost offset `CORRUPT_MESSAGE`, which is the answer among renumbered records |
+| Test | What changed, and why | Verdict |
+| --- | --- | --- |
+| `KafkaArchiveTest.aForcedTrimInTheStoreMovesTheEarliestOffsetAndBoundsLagAndLoss` | It asserts the same, with the offsets after the jump | The old one staged a bug. As strict, and `ForcedTrimOfKeptTopicsTest` has the old steps |
+| `ArchivedCountsTest.aLossIsStillToldWhenTheFilesAroundItAreTidied`, once `aLossStaysOutOfRange…` | It asserts the earliest offset after the jump, and for a lost offset `CORRUPT_MESSAGE`, which is the answer among renumbered records | The old one staged a bug. **Weaker**: it showed that tidying keeps a sure loss sure, and now takes the answer for a doubtful one. The row above gets "out of range" after the same steps, so tidying may be what costs that here. To mend it, fetch before the tidying too, and require the same answer after it |
+| `RootWatch` and `RemovalCheck`, in the product simulation | They took any gap in the whole log's files above the log's start for a fault. They now accept one that the root has recorded, if an operator has forced a trim that far. The aim is to excuse only the messages in it, where a forced trim excused all that a topic's own files lacked. Seeds and workload are the same | The gap is a new promise. **Weaker**: `RemovalCheck.onTrim` still has the old excuse, so the new one only adds to it, and the simulation would miss that bug's return. Nor need a gap lie above what the bucket had. To mend it, drop the old excuse where there is a bucket, and require a gap to begin at or above the files' end |
 
-The product simulation's `RootWatch` took any gap in the whole log's files above the log's start for a fault. It now accepts one that the root has recorded, if an operator has forced a trim that far, and excuses only the messages in it. Before, a forced trim excused all that a topic's own files lacked. Seeds and workload are the same.
+## Kafka's admin calls, settings and compaction
+
+| Test | What changed, and why | Verdict |
+| --- | --- | --- |
+| `KafkaAdminTest.aSettingThatWouldNotHoldIsRefused` | It had three values that are [accepted now](bugs/client-mirror-never-syncs-settings.md): `max.message.bytes=100000000`, `remote.storage.enable=true` and `message.timestamp.after.max.ms=1000`. It has a malformed value of each in their place. `CopiedSettingsTest` shows what holds for the valid ones | The promise changed. As strict |
+| `LateCopiesTest`'s list of requests without a case | It has the new `WithholdTopics`, since that changes no topic | **Weaker**: the request has no guard. A late copy withholds a name again after its topic was created and deleted, so its first use no longer creates it. No message is lost. To mend it, give the request a guard and a case |
+| `KafkaTopicIdsTest.aDeletionGivesEitherANameOrAnId` | It connects after its topic is created. On busy cores it failed once with a closed connection, which is what the guard against late deletions does after a second's silence. Its assertions are the same | The old one had a race that is not its subject. As strict |
+| `KafkaLateChangesTest.aDeletionIsMadeOnlyIfTheEndOfItsConnectionDoesNotFollow` and `javasTimelyChangeAfterASilenceNeedsNoRetry` | They need a deletion to pass at its first try. The listener learns of the topic before the connection opens, as in `KafkaTimelyChangesTest`. A creation that is learned within a silence now [refuses a client that retries](bugs/kafka-held-change-on-open-connection.md), also in the first second. The assertions are the same | The promise changed. As strict |
+| `Compaction`, in the product simulation | A key that added partitions had moved could lose its last record in the earlier partition. That was a bug, and each partition must now keep its own. The mutation `moved-keys.patch` has lost the half that changed that code | The old one excused a bug. Stricter |
+| `weft-kafka/interop/differences.txt` | A deleted topic's commits are no longer listed, as on Kafka, so that known difference is gone | Stricter |
+
+## Standbys and changes of f
+
+| Test | What changed, and why | Verdict |
+| --- | --- | --- |
+| `FailbackTest.anOldPrimaryThatWasNeverToldStopsOrderingAndFailsBackOnceTheNewOneHasNoOtherStandby` | It kept the old primary untold by [a bug](bugs/standby-stops-telling-old-primary.md). It now does so by a detach, and asserts the same | The old one staged a bug. As strict, and `GuardedTakeoverTest` has the case without a detach |
+| `SwitchAndPromotionTest.aPrimaryWaitsAtTheCeilingUntilItsStandbyReturnsOrIsDetached` | It took the ceiling from where a promotion would go on, which is now [far higher](bugs/standby-promoted-unawares.md). It asks the same of the standby's end plus the window | The promise changed. As strict |
+| `RootWatch`, in the product simulation | It passed over a topic's record whose version the old primary had used too, and so missed the floor that [a promotion raises](bugs/standby-promotion-undeletes.md). Seeds 18, 20 and 64016 then took messages of 42 s, with a retention of 40 s, for needed. It now takes every higher floor, and checks it like any other | The old one was wrong. As strict: what such a floor hides must still be due |
+| `StandbyRoomTest.itKeepsTheOnlyCopiesThatItHasOfATopicWhichOutlivesTheLogAndBothSidesSaySo`, itself new in 0.7 | Its disks have 160 MiB, where they had 200. It shares its steps with a new expected failure. No reason is recorded | As strict: the assertions are the same, and less room presses harder to drop those copies. Nothing shows that the old one was wrong, or what happens now with 200 MiB |
+| `spec/standby.pml` | A hand-over sets the ceiling anew, and a smaller window can lower it | As strict. The invariants are the same |
+| `ChangingFaultsTest.loweringDropsTheVotersThatAreDown` | It destroyed f voters 280 ms after the first start, while status still listed a third as absent, which is f+1. It now waits until the cluster is whole | The old one went beyond f. As strict |
+| `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts. It passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | The old one asked for more than is promised, and with five brokers the new one is stricter. **Weaker** with ten: it may spare every broker, and then its last read shows nothing. To mend it, assert that some older segment is left with only its copy in the small rack |
+| `ChangingFaultsTest` and `LateCopiesTest`, where they raise f beyond [the new limit](bugs/record-old-voter-after-raise-reuses-positions.md) | Their steps are the same, on a cluster that is let off the limit as 0.6's were | As strict. New cases have the refusal, and a raise from 2 to 4 under the limit |
+
+## Readers and clients
+
+| Test | What changed, and why | Verdict |
+| --- | --- | --- |
+| `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | The old one relied on chance. As strict |
+| `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | The old one was wrong. Stricter |
+| The tests in Python and Node.js that publishers and members keep to their history | Their mock's error has a real node's headers, since a proxy's error had passed for Weft's. The assertions are the same | As strict. `GoingOnTest` checks that a node marks its errors |
