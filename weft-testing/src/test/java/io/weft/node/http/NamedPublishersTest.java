@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedPublishersTest extends HttpScene {
     @Test
@@ -64,6 +65,21 @@ class NamedPublishersTest extends HttpScene {
                 expect(rival == stored ? 200 : 422, rivals.get(rival));
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/record-full-disks-refuse-repeat-of-stored-batch.md",
+            withExceptions = AssertionError.class)
+    void aRepeatGetsItsPositionOnFullDisksToo() {
+        String session = open("p", 0);
+        long position = position(send(1, session, 0, 1));
+        cluster.machines()
+                .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (8 << 20)));
+        cluster.ids().forEach(node -> finish(http.post(node, "/v1/messages?topic=t", lines(1, 2))));
+        cluster.world().run(ofSeconds(15));
+
+        assertThat(position(send(2, session, 0, 1))).isEqualTo(position);
     }
 
     @Test
