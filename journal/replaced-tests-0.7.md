@@ -63,7 +63,7 @@ Two tests staged their loss by forcing a trim of messages that the object store 
 | `StandbyRoomTest.itKeepsTheOnlyCopiesThatItHasOfATopicWhichOutlivesTheLogAndBothSidesSaySo`, itself new in 0.7 | Its disks have 160 MiB, where they had 200. It shares its steps with a new expected failure. No reason is recorded | As strict: the assertions are the same, and less room presses harder to drop those copies. Nothing shows that the old one was wrong, or what happens now with 200 MiB |
 | `spec/standby.pml` | A hand-over sets the ceiling anew, and a smaller window can lower it | As strict. The invariants are the same |
 | `ChangingFaultsTest.loweringDropsTheVotersThatAreDown` | It destroyed f voters 280 ms after the first start, while status still listed a third as absent, which is f+1. It now waits until the cluster is whole | The old one went beyond f. As strict |
-| `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts. It passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | The old one asked for more than is promised, and with five brokers the new one is stricter. **Weaker** with ten: it may spare every broker, and then its last read shows nothing. To mend it, assert that some older segment is left with only its copy in the small rack |
+| `ChangingFaultsTest.loweringKeepsTheCopyInTheSecondRack` | With ten brokers it destroyed a rack that no longer counts. It passed only if a block of the epoch log that was written after the lowering happened to have a copy in the other. It now asserts of each older segment that it has that copy, and in that one case spares the holders of later ones | The old one asked for more than is promised, and with five brokers the new one is stricter. With ten it could spare every broker. **Mended** as the second reader asked: some older segment must be left with only its copy in the small rack |
 | `ChangingFaultsTest` and `LateCopiesTest`, where they raise f beyond [the new limit](bugs/record-old-voter-after-raise-reuses-positions.md) | Their steps are the same, on a cluster that is let off the limit as 0.6's were | As strict. New cases have the refusal, and a raise from 2 to 4 under the limit |
 
 ## Readers and clients

@@ -269,6 +269,10 @@ class ChangingFaultsTest {
         IntStream.rangeClosed(8, 5 + count)
                 .filter(node -> count == 5 || segmentsOn(filled, node).allMatch(inSmall::contains))
                 .forEach(filled::destroy);
+        assertThat(left.values())
+                .anyMatch(holders -> holders.stream()
+                        .allMatch(node ->
+                                small.contains(node) || !cluster.machine(node).isRunning()));
         filled.readAll();
     }
 
