@@ -10,4 +10,4 @@
 
 **Fix to try.** A deletion that has returned must hold for the topic's readers, whatever the lag of compaction.
 
-**Test.** None yet.
+**Test.** `RecordDeletionTest.emptyingACompactedTopicDoesNotWaitForItsLag`, which is expected to fail.

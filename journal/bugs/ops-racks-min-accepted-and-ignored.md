@@ -10,4 +10,4 @@
 
 **Fix to try.** Refuse a setting that cannot hold, and say why.
 
-**Test.** None yet.
+**Test.** `RacksTest.theSettingIsRefusedOrHoldsWithOneCopy`, which is expected to fail. The case of an unfinished upgrade has none yet.

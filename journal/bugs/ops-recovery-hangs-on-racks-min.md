@@ -10,4 +10,4 @@
 
 **Fix to try.** Let the recovery store on one rack, as its epochs and checkpoints do, and make each wait name its real cause.
 
-**Test.** None yet.
+**Test.** `RecoveryInOneRackTest.itEnds`, which is expected to fail. Beside it, `itEndsOnceTheSettingIsLowered` passes.

@@ -10,4 +10,4 @@
 
 **Fix to try.** Try every server before giving any of them longer, or race them.
 
-**Test.** None yet.
+**Test.** `SilentServersTest.itGetsPastFour`, which is expected to fail. Beside it, `itGetsPastThree` passes.

@@ -10,4 +10,4 @@
 
 **Fix to try.** Bind every session to a history, and end it with the cause as soon as that changes.
 
-**Test.** None yet.
+**Test.** `StreamHistoryTest.aRecoveryEndsItThoughItsNodeKeepsRunning`, which is expected to fail. It covers a plain reader.

@@ -10,4 +10,4 @@
 
 **Fix to try.** Bind every stream to a history: check the request and set the header once the node has joined.
 
-**Test.** None yet.
+**Test.** `StreamHistoryTest.oneThatOpensBeforeItsNodeHasJoinedIsRefusedOrToldIt`, which is expected to fail. It shows the missing header.

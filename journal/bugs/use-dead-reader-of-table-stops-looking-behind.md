@@ -10,4 +10,4 @@
 
 **Fix to try.** Give an exact age or a safe bound, and say which. Files could keep the times of the positions that they cover.
 
-**Test.** None yet.
+**Test.** `BehindCompactedTopicTest.theAgeOutlastsARestart`, which is expected to fail.

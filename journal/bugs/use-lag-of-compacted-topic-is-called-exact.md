@@ -10,4 +10,4 @@
 
 **Fix to try.** Call the lag a bound where the group is below the log's start in a compacted topic.
 
-**Test.** None yet.
+**Test.** `BehindCompactedTopicTest.theLagIsWhatCanBeReadOrABound`, which is expected to fail.

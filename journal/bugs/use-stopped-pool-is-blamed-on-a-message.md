@@ -10,4 +10,4 @@
 
 **Fix to try.** Count only members that leave with a message in hand.
 
-**Test.** None yet.
+**Test.** `BehindTest.membersThatLeftWithNothingUnreadAreNotBlamedOnALaterMessage`, which is expected to fail.

@@ -74,8 +74,7 @@ class NamedPublishersTest extends HttpScene {
     void aRepeatGetsItsPositionOnFullDisksToo() {
         String session = open("p", 0);
         long position = position(send(1, session, 0, 1));
-        cluster.machines()
-                .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (8 << 20)));
+        cluster.machines().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (8 << 20)));
         cluster.ids().forEach(node -> finish(http.post(node, "/v1/messages?topic=t", lines(1, 2))));
         cluster.world().run(ofSeconds(15));
 

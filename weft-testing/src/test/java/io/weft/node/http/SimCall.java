@@ -33,6 +33,7 @@ public final class SimCall {
     private final ArrayDeque<JsonNode> lines = new ArrayDeque<>();
     private EmbeddedChannel nodesEnd;
     private int status;
+    private String history = "";
     private boolean isClosed;
 
     SimCall(SimWorld world, SimHttp.Server server) {
@@ -43,6 +44,11 @@ public final class SimCall {
     /** 0 until the answer has begun. */
     public int status() {
         return status;
+    }
+
+    /** The answer's {@code Weft-History}, or "" if it has none. */
+    String history() {
+        return history;
     }
 
     /** Whether nothing more will come. */
@@ -102,6 +108,7 @@ public final class SimCall {
         for (Object part = decoder.readInbound(); part != null; part = decoder.readInbound()) {
             if (part instanceof HttpResponse head) {
                 status = head.status().code();
+                history = head.headers().get("weft-history", "");
             }
             if (part instanceof HttpContent content) {
                 split(ByteBufUtil.getBytes(content.content()));

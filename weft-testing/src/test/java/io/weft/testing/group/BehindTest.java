@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of a group's oldest unread message, and the reason that is given for it. */
 class BehindTest {
@@ -130,6 +131,27 @@ class BehindTest {
 
         scene.cluster.await(app.reader.commitAsync());
         assertThat(counted().trouble()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/use-stopped-pool-is-blamed-on-a-message.md",
+            withExceptions = AssertionError.class)
+    void membersThatLeftWithNothingUnreadAreNotBlamedOnALaterMessage() {
+        scene.publish(10);
+        List<App> apps = IntStream.range(0, 3)
+                .mapToObj(
+                        i -> scene.app("app" + i, builder -> builder.group("g").sharedByKey())
+                                .committing())
+                .toList();
+        scene.run(10_000);
+        assertThat(counted().behind().orElseThrow().position()).isEmpty();
+        apps.forEach(app -> scene.cluster.await(app.close()));
+
+        scene.publish(1);
+        scene.run(31_000);
+
+        assertThat(trouble().reason()).isEqualTo(Reason.NO_MEMBERS);
     }
 
     private void assertOldest(long from, Predicate<Scene.Sent> unread) {

@@ -189,6 +189,24 @@ public final class SimFetching {
                         .lowWatermark());
     }
 
+    /** Deletes to the end of each partition in one call, and gives their low watermarks. */
+    CompletableFuture<List<Long>> deleteAllRecords(String topic, int partitions) {
+        DeleteRecordsRequestData request = new DeleteRecordsRequestData()
+                .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
+                        .setName(topic)
+                        .setPartitions(IntStream.range(0, partitions)
+                                .mapToObj(index -> new DeleteRecordsRequestData.DeleteRecordsPartition()
+                                        .setPartitionIndex(index)
+                                        .setOffset(-1))
+                                .toList())));
+        return Futures.on(
+                        context.loop(),
+                        () -> new RecordDeletion(context.topics(), context.log()).delete(Caller.SELF, request))
+                .thenApply(response -> response.topics().find(topic).partitions().stream()
+                        .map(result -> result.lowWatermark())
+                        .toList());
+    }
+
     /** The offset up to which this history shares the records of one that it left at a position. */
     CompletableFuture<Long> offsetAtFork(TopicPartition partition, long position) {
         List<PartitionExtents.Fork> fork = List.of(new PartitionExtents.Fork(partition, position));

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers 4 and 5 are in one rack, and 6 and 7 in another, with f = 1. The voters stand apart. */
 class RacksTest {
@@ -111,6 +112,21 @@ class RacksTest {
 
         cluster.start(6);
         assertThat(filled.takesAPublish()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/ops-racks-min-accepted-and-ignored.md", withExceptions = AssertionError.class)
+    void theSettingIsRefusedOrHoldsWithOneCopy() {
+        FilledCluster filled = new FilledCluster(new SimCluster(1, 0)).publish(1);
+
+        boolean isSet = filled.cluster.await(filled.weft
+                .admin()
+                .changeSettings(Map.of("racks.min", "2"))
+                .handle((done, refusal) -> refusal == null));
+
+        assertThat(isSet && filled.takesAPublish())
+                .as("one rack acknowledges with racks.min=2")
+                .isFalse();
     }
 
     @Test
