@@ -73,3 +73,9 @@ Two tests staged their loss by forcing a trim of messages that the object store 
 | `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | The old one relied on chance. As strict |
 | `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | The old one was wrong. Stricter |
 | The tests in Python and Node.js that publishers and members keep to their history | Their mock's error has a real node's headers, since a proxy's error had passed for Weft's. The assertions are the same | As strict. `GoingOnTest` checks that a node marks its errors |
+The product simulation's `RootWatch` took any gap in the whole log's files above the log's start for a fault. It now accepts one that the root has recorded, if an operator has forced a trim that far, and excuses only the messages in it. Before, a forced trim excused all that a topic's own files lacked. Seeds and workload are the same.
+
+## The product simulation's readers in transactions
+
+`WeftFollower` asked whether its reader had caught up while that reader's commit was undecided. `commitAsync` has always forbidden that, and the reader [now throws](bugs/txn-finished-after-async-abort.md), as in seeds 12 and 16.
+It now counts as not caught up until the commit has ended. It sends and checks the same as before. Nobody else has checked that yet.

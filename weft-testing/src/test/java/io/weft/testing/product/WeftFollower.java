@@ -17,6 +17,7 @@ import io.weft.testing.product.Account.Claim;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Reads with Weft's client, accepts each loss that it is told of, and resumes from its bookmark or its group. */
@@ -32,6 +33,7 @@ final class WeftFollower extends Follower implements GroupListener {
     private Weft weft;
     private Reader reader;
     private Transactor transactor;
+    private CompletableFuture<?> commit;
     private String bookmark;
     private long storedPosition;
     private long lastPosition;
@@ -59,6 +61,7 @@ final class WeftFollower extends Follower implements GroupListener {
         }
         weft = stage.readers();
         transactor = null;
+        commit = null;
         reader = null;
         return true;
     }
@@ -78,6 +81,7 @@ final class WeftFollower extends Follower implements GroupListener {
     @Override
     boolean hasReached(long end) {
         return reader != null
+                && !isCommitting()
                 && reader.isActive()
                 && reader.hasCaughtUp(end)
                 && (kind != Kind.SHARED || reader.slots().size() == 128);
@@ -107,6 +111,11 @@ final class WeftFollower extends Follower implements GroupListener {
 
     boolean isInGroup() {
         return kind != Kind.BOOKMARK;
+    }
+
+    /** Meanwhile its reader must not be used. */
+    private boolean isCommitting() {
+        return commit != null && !commit.isDone();
     }
 
     private ReaderBuilder builder() {
@@ -192,7 +201,8 @@ final class WeftFollower extends Follower implements GroupListener {
         if (stage.random.nextInt(3) == 0) {
             when(transaction.abortAsync(), done -> stage.note("%s has aborted", account));
         } else {
-            when(transaction.commitAsync(), run -> stored.run());
+            commit = transaction.commitAsync();
+            when(commit, run -> stored.run());
         }
     }
 
@@ -204,6 +214,9 @@ final class WeftFollower extends Follower implements GroupListener {
 
     @Override
     public String toString() {
-        return super.toString() + (reader == null ? ", closed" : " at " + reader.position());
+        if (reader == null) {
+            return super.toString() + ", closed";
+        }
+        return super.toString() + (isCommitting() ? ", committing" : " at " + reader.position());
     }
 }
