@@ -38,6 +38,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [record-kept-message-blocks-trim-of-full-disks](record-kept-message-blocks-trim-of-full-disks.md) | One kept message can make full disks impossible to trim |
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
+| [held-batches-trickle-through-a-small-ring](held-batches-trickle-through-a-small-ring.md) | After an outage, held batches get through at one ringful a second |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |

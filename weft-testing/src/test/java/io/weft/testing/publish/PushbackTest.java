@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What some publishers' gaps, overload or dead shard may cost the others. */
 class PushbackTest {
@@ -80,6 +81,30 @@ class PushbackTest {
         assertThat(fullest).isBetween(0.5, 1.0);
         Sender.assertAllOrdered(cluster, crowd);
         assertDrained(cluster);
+    }
+
+    /** A ring has room for few of the questions about the batches whose holds were lost. */
+    @Test
+    @ExpectedToFail("held-batches-trickle-through-a-small-ring")
+    void heldBatchesGetThroughASmallRingSoonAfterAnOutage() {
+        SimCluster cluster = new SimCluster(2, 1).set("ring.slots", "4").start();
+        Sender sender = Sender.open(cluster, cluster.client("app").publisher());
+        cluster.world()
+                .network()
+                .intercept(frame -> Sender.payloadsIn(frame).contains(0L) ? Verdict.DROP : Verdict.DELIVER);
+        sender.sendExactly(ofSeconds(2), 150, 100);
+        cluster.world().run(ofSeconds(3));
+        assertThat(cluster.metric("weft.broker.parked")).isGreaterThan(250);
+
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(2));
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(sender.outstanding()).isZero();
+        Sender.assertAllOrdered(cluster, List.of(sender));
     }
 
     @Test
