@@ -130,6 +130,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [thin-read-of-compacted-topic-lacks-live-keys](thin-read-of-compacted-topic-lacks-live-keys.md) | A finished read in Python or Node.js lacked live keys of a compacted topic |
 | [use-certificate-files-refused-at-start](use-certificate-files-refused-at-start.md) | A node refused certificate files with a byte order mark, or with their key |
 | [stranded-leader-takes-follower-for-dead](stranded-leader-takes-follower-for-dead.md) | A leader whose links lost large packets kept the lead, if one follower never got a beat |
+| [thinning-reads-epochs-for-a-few-batches](thinning-reads-epochs-for-a-few-batches.md) | Brokers read the epoch archive over full links, to free a few batches that were sent twice |
 | [waiting-cluster-spends-its-cores-on-handshakes](waiting-cluster-spends-its-cores-on-handshakes.md) | Clients and voters dialed waiting nodes so often that a start on few cores took over 30 s |
 | [keep-kafka-gets-deleted-keys-after-store-outage](keep-kafka-gets-deleted-keys-after-store-outage.md) | A Kafka consumer that started while the object store was away was left with deleted keys |
 | [keep-added-partitions-drop-kafkas-last-record](keep-added-partitions-drop-kafkas-last-record.md) | After partitions were added, compaction dropped a partition's last record of a key for Kafka's consumers |

@@ -110,6 +110,11 @@ public final class BackgroundBudget {
         lullNs = growingNs;
     }
 
+    /** Whether nothing has been appended here for a while, and the log is not growing elsewhere. */
+    public synchronized boolean isQuiet(long nowNs) {
+        return !started || (nowNs - appendedNs >= QUIET_NS && nowNs - growingNs > 0);
+    }
+
     /** Whether a writer here has lately lacked headroom. */
     public boolean isPressed(long nowNs) {
         return nowNs < pressedUntilNs;

@@ -46,6 +46,12 @@ public final class Thinner {
     /** Of the segments that one pass over the epochs is for. It takes a bit of memory for each 16 of them. */
     private static final long MOST_PASS_BYTES = 512 << 20;
 
+    /**
+     * A pass reads all epochs that its segments span, from other brokers and however little it frees. Every failover leaves a few batches
+     * that were sent twice. So under load it waits until there is this much to gain.
+     */
+    private static final long LEAST_GAIN_BYTES = 1 << 20;
+
     private final Host host;
     private final Loop loop;
     private final SegmentStore store;
@@ -134,6 +140,11 @@ public final class Thinner {
         List<Tally> gainful = all.stream()
                 .filter(tally -> isGainful(manager.listed().storedBytes(tally.segment()), tally.bytes()))
                 .toList();
+        if (!isUrgent
+                && gainful.stream().mapToLong(this::deadBytes).sum() < LEAST_GAIN_BYTES
+                && !host.background().isQuiet(loop.nowNs())) {
+            return List.of();
+        }
         List<OrderedPlaces> due = new ArrayList<>();
         long bytes = 0;
         for (Tally tally : gainful.isEmpty() && isUrgent ? all : gainful) {
