@@ -16,7 +16,8 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
 | [use-lag-of-compacted-topic-is-called-exact](use-lag-of-compacted-topic-is-called-exact.md) | A group's lag counts what compaction has dropped, and is called exact |
 | [use-stopped-pool-is-blamed-on-a-message](use-stopped-pool-is-blamed-on-a-message.md) | A pool that was stopped in good order is blamed on a message that none of it saw |
-| [fixes-dead-upgrade-leaves-aborted-bytes-for-good](fixes-dead-upgrade-leaves-aborted-bytes-for-good.md) | Segments that a transaction holds during the upgrade to 0.7 count as empty, and the disks fill |
+| [fixes-dead-upgrade-leaves-aborted-bytes-for-good](fixes-dead-upgrade-leaves-aborted-bytes-for-good.md) | Until the leader has counted them again, segments that a transaction held during the upgrade to 0.7 count as empty |
+| [limited-readers-download-twice-from-thin-nodes](limited-readers-download-twice-from-thin-nodes.md) | Readers with limited rights download some messages two or three times if the nodes' links are thin |
 | [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
 | [ops-recovery-hangs-on-racks-min](ops-recovery-hangs-on-racks-min.md) | With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room |

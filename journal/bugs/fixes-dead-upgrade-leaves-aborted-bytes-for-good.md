@@ -1,13 +1,15 @@
-# Segments that a transaction holds during the upgrade to 0.7 count as empty, and the disks fill
+# Segments that a transaction held during the upgrade to 0.7 counted as empty, and the disks filled
 
-**Open.** Found by an independent test of the fix for [aborted bytes](txn-aborted-bytes-trim-acknowledged.md), which brought it.
+**Fixed, unless the recount has to wait.** Found by an independent test of the fix for [aborted bytes](txn-aborted-bytes-trim-acknowledged.md), which brought it. No release has it.
 
-**How it shows.** With disks of 629 MB and `retention.bytes=384MiB`, the disks filled and publishing stopped, while the log still began at 0.
+**How it showed.** A transaction of 80 KB was open beside 400 MB of plain messages while the nodes were upgraded. With disks of 629 MB and `retention.bytes=384MiB`, the disks filled and publishing stopped, while the log still began at 0.
 
-**To stage it.** On 0.6, open a transaction of 80 KB beside 400 MB of plain messages. Upgrade the nodes one by one, commit, and go on publishing. A transaction of 330 MB that is aborted after the upgrade does the same. One that begins after the upgrade does not.
+**Cause.** A pinned segment began with an inexact tally of 0, and nothing corrected it. So its plain messages did not count for retention, and it was never thinned.
 
-**Cause, from reading the code.** `Tallies.first` gives a pinned segment an inexact tally of 0. So its plain messages do not count for retention, and `leavesDeadBytes` never lets it be thinned.
+**Fix.** The leader [counts again](../dead-bytes.md) what earlier releases stored, and brokers then thin it.
 
-**Fix to try.** Count what has a position in such a segment once its pin ends, and thin out the rest.
+**What stays.** That recount waits after a recovery, and for an absent standby on a trimmed log. Meanwhile those segments count as empty. No test shows that.
 
-**Test.** None yet.
+**Test.** `DeadBytesTest.whatFormat6StoredIsCountedAgainAndThinnedOut`.
+
+**Cost.** One walk of the epoch log after the upgrade.

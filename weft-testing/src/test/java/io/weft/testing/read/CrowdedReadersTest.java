@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More readers want large messages over thin links than the nodes have memory for. */
 class CrowdedReadersTest {
@@ -69,8 +70,16 @@ class CrowdedReadersTest {
         assertAllReadWithin(apps, 1.2);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/limited-readers-download-twice-from-thin-nodes.md",
+            withExceptions = AssertionError.class)
+    void andForReadersWithLimitedRights() {
+        soItDoesIfTheNodesLinksAreThin(Way.SUBSCRIBED);
+    }
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "SUBSCRIBED", mode = EnumSource.Mode.EXCLUDE)
     void soItDoesIfTheNodesLinksAreThin(Way way) {
         start(way);
         scene.cluster.machines().forEach(node -> scene.cluster.world().network().shape(node, 4 * THIN_BYTES_PER_S));
