@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Tells a commit from before a renumbering from one with the same number that was made since. Its note begins with the base that
  * offsets had when it came. With no such stamp that is {@link Rebased#first}, so a log that was never renumbered needs none.
  */
-final class CommitStamps {
+public final class CommitStamps {
     private static final String MARK = "weft:base=";
     private static final Pattern STAMP = Pattern.compile(MARK + "(\\d{1,18}) ");
 
     private CommitStamps() {}
 
     /** {@code rebased} must have been asked of the root after the commit came, or a new offset could pass for an old one. */
-    static Offset stamp(Offset commit, @Nullable Rebased rebased) {
+    public static Offset stamp(Offset commit, @Nullable Rebased rebased) {
         if (commit.offset() < 0 || (rebased == null && !commit.note().startsWith(MARK))) {
             return commit;
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.Node;
@@ -22,6 +23,7 @@ import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.FetchHandler;
 import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.group.CommitStamps;
 import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.offset.PartitionExtents;
@@ -147,6 +149,14 @@ public final class SimFetching {
 
     int epoch() {
         return context.epochs().get().current();
+    }
+
+    /** What OffsetCommit would store now. */
+    public CompletableFuture<Offset> stamped(Offset commit) {
+        TopicTable topics = context.topics();
+        return Futures.on(
+                context.loop(),
+                () -> topics.refresh().thenApply(fresh -> CommitStamps.stamp(commit, topics.rebased())));
     }
 
     /** What OffsetFetch gives. */

@@ -147,15 +147,25 @@ final class KafkaFollower extends Follower {
         });
     }
 
+    /** A listener stamps no commit before the first renumbering. */
     private void commitAndResume() {
+        GroupInfo.Offset commit = new GroupInfo.Offset(offset, "");
+        if (book.numbering() == 0) {
+            storeAndResume(commit);
+        } else {
+            when(listener.stamped(commit), this::storeAndResume);
+        }
+    }
+
+    private void storeAndResume(GroupInfo.Offset commit) {
         Map<String, GroupInfo.Offset> offsets = Map.of(
-                KafkaGroups.IDLE,
-                new GroupInfo.Offset(0, ""),
-                partition.topic() + "/" + partition.partition(),
-                new GroupInfo.Offset(offset, ""));
+                KafkaGroups.IDLE, new GroupInfo.Offset(0, ""), partition.topic() + "/" + partition.partition(), commit);
         when(
                 weft.groups().commitOffsetsAsync(group, 1, new TreeMap<>(offsets)),
                 done -> when(listener.committed(group, partition), committed -> {
+                    if (committed != offset) {
+                        stage.note("%s has committed %s, and is given %d", account, commit, committed);
+                    }
                     offset = committed < 0 ? offset : committed;
                     listener = null;
                     rest(ofSeconds(60));
