@@ -6,4 +6,4 @@
 
 **Cause.** That run was not traced. In others the links that are left [carry at most 85 to 89%](../full-in-one-direction.md), even though repair gives way.
 
-**Test.** `FleetTest.norWithAnotherSeed`, which is expected to fail. A change of timing can move the failure to another seed.
+**Test.** `FleetTest.norWithAnotherSeed` showed it in 0.6. It passes since one more round trip in each join has shifted its timing, which is no fix. No seed that shows it now has been looked for.

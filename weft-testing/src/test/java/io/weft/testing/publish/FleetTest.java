@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@link Fleet} near the capacity of its links. {@code -Dweft.brokers=48 -Dweft.share=0.78} needs a heap of 20 GB. Times are simulated. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -48,7 +47,6 @@ class FleetTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backlog-grows-after-a-loss-on-full-links.md")
     void norWithAnotherSeed() {
         surviveEachFault(3);
     }
