@@ -31,7 +31,7 @@ The first two rows asserted [the aborts that lost data](bugs/report-spring-skips
 | Four cases of `CaughtUpOffsetsTest` | That error for a bare offset, where records were required. A commit or a running connection still goes on where it can. A consumer that has lost records meets the same state | The promise is narrower, by design: a consumer that has lost nothing is stopped in these four. The tests are as strict, and also ask what it gets after a seek |
 | `KafkaTrimsTest.afterAForcedTrimAndTheNextNoOffsetSkipsARecord` | A kept record's old offset is never out of range, and gets that error only if its number was used twice. It let any offset be out of range | Stricter |
 | `KafkaFollower`, in the product simulation | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records. It excused both faults | Stricter. The error is accepted just where the silent skip was. It needs no loss, so a needless stop there goes unseen |
-| `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing | No second reader yet |
+| `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing. So seed 5 no longer meets [a bug that is open](bugs/product-running-consumer-passes-forced-trim.md) | No second reader yet |
 
 ## Forced trims of kept topics
 

@@ -8,6 +8,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
+| [product-running-consumer-passes-forced-trim](product-running-consumer-passes-forced-trim.md) | After a recovery and a forced trim, a running Kafka consumer of a compacted topic passed a lost record untold |
 | [thin-reader-opened-at-start-misses-restore](thin-reader-opened-at-start-misses-restore.md) | A reader that opens while its node starts has no history, and skips messages after a restore |
 | [thin-open-streams-cross-a-recovery-untold](thin-open-streams-cross-a-recovery-untold.md) | Readers and members over HTTP go on through a recovery with no error |
 | [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` has emptied is still delivered to Weft's readers |
