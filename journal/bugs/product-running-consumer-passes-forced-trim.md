@@ -25,8 +25,9 @@ It should have got [an error](../renumbered-offsets.md#where-the-counts-are-gone
 | The place found for offset 1969 | 2038, the end, with its last record assumed just below 2031 |
 
 So the index seems to count from 2031 already, and to find no record from 1969 on. `Fetch.hasOnlyDroppedAhead` takes that for compaction's work, and `passGap` sends the consumer to the latest offset.
-It is not known why the start lags, for how long, or whether the recovery and compaction are needed.
+By reading, 1717 is the start of the archive's copy of the whole log, which `ArchivedLookups.answer` takes for the log's start. Its search finds no record in the files from 1969 on, and falls back on the index's place above the trim.
+Nothing there asks whether the files reach up to the disks' start. It is not known how long that state lasts, or whether the recovery and compaction are needed.
 
-**A fix to try.** While the counts begin above the log's start, a lookup between the two should wait or fail, and never answer with a later place.
+**A fix to try.** A search that finds nothing in the files should fail or wait, unless they cover the log up to the disks' start or the loss is in the answer.
 
 **Test.** There is no direct one yet.
