@@ -216,6 +216,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Do the standby, Kafka's transactions and the HTTP clients?](check-of-standby-0.6.md) | Records of clients through switches, promotions and faults, and what they found |
 | [Do the late fixes of 0.6 hold?](check-of-late-fixes-0.6.md) | Long transactions under retention, pairs with TLS and with f = 2, and what was still wrong |
 | [Which tests did release 0.6 replace?](replaced-tests-0.6.md) | Each with its reason, and a verdict from someone who did not write it |
+| [What do the fixes of release 0.7 cost?](cost-of-0.7.md) | Nothing measurable for the main job. It also lists the seeded tests that timing moves |
 | [Which tests did release 0.7 replace?](replaced-tests-0.7.md) | The same |
 
 ## Bugs

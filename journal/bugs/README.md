@@ -41,6 +41,8 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
 | [held-batches-trickle-through-a-small-ring](held-batches-trickle-through-a-small-ring.md) | After an outage, held batches get through at one ringful a second |
+| [fixes-keep-recovery-sends-idle-kafka-group-out-of-range](fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md) | A recovery sets a transactional Kafka group back to offset 0, so its consumers skip every kept record |
+| [fixes-keep-third-cluster-detaches-standby-at-promotion](fixes-keep-third-cluster-detaches-standby-at-promotion.md) | A retired cluster's answer makes a healthy standby refuse its promotion, for good |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |

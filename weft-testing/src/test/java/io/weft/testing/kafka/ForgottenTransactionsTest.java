@@ -24,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The root goes back to an old log, and only later checkpoints are left. No commit outlives its transaction's messages. */
 class ForgottenTransactionsTest {
@@ -95,6 +96,24 @@ class ForgottenTransactionsTest {
         goBack();
 
         assertThat(List.of(offsetOf(quiet), offsetOf(IN))).containsExactly(20L, 8L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md",
+            withExceptions = AssertionError.class)
+    void aCommitNeverGoesBackBelowTheEarliestOffset() {
+        publish(IN.topic(), ORDERS);
+        commit(IN, ORDERS.size());
+        publish("clicks", ORDERS);
+        trim();
+        publish(IN.topic(), ORDERS);
+        copyVoters();
+        commit(IN, 2L * ORDERS.size());
+
+        goBack();
+
+        assertThat(offsetOf(IN)).isEqualTo(ORDERS.size());
     }
 
     private void publish(String topic, List<String> texts) {

@@ -3,6 +3,7 @@ package io.weft.testing.standby;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A takeover carries out nothing that was called off, and gives no position twice. */
 class GuardedTakeoverTest {
@@ -88,6 +90,21 @@ class GuardedTakeoverTest {
         sites.world.network().heal();
         sites.world.run(ofSeconds(15));
         assertThat(sites.west.status().pairing().problem()).isEqualTo(Pairing.BOTH_ORDER);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/fixes-keep-third-cluster-detaches-standby-at-promotion.md",
+            withExceptions = AssertionError.class)
+    void aRetiredClusterHasNoSayInAPromotion() {
+        sites.start().switchTo(sites.west);
+        sites.west.await(sites.client(sites.west).admin().standby().detach());
+        SimCluster north = sites.west.standby("wx", 1).start();
+        sites.switchTo(north);
+        sites.awaitCaughtUp(sites.west);
+        north.machines().forEach(SimMachine::cutPower);
+
+        assertThatCode(() -> sites.promote(sites.west)).doesNotThrowAnyException();
     }
 
     @Test
