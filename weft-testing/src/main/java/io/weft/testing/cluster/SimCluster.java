@@ -18,6 +18,7 @@ import io.weft.protocol.wire.Wire;
 import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
+import io.weft.testing.sim.WorkCosts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -273,7 +274,10 @@ public final class SimCluster {
             Node node = new Node(host);
             started.put(id, node);
             onNode.accept(host, node);
-            node.start(onRoot);
+            node.start(root -> {
+                root.inspect(parts -> world.work(WorkCosts::commandNs));
+                onRoot.accept(root);
+            });
         });
     }
 

@@ -94,6 +94,9 @@ final class SimConnection implements Connection {
             onShut = () -> host.nodeLimit().onClosed(service, end);
         }
         Session session = new Session(lane.loop(), lane.routes(), accepted -> attach((SimLoop) lane.loop(), accepted));
+        if (machine.cores() != null) {
+            loop().deliver(() -> world.work(WorkCosts::connectionNs));
+        }
         if (!peer().loop().host().isNode()) {
             flow = new FlowControl(lane.loop(), host.memory(), new Metered());
         }
@@ -150,6 +153,7 @@ final class SimConnection implements Connection {
         if (closed) {
             return;
         }
+        chargeFrame(body.length);
         SimMachine to = peer().machine;
         SimNetwork.Verdict verdict =
                 world.network().judge(new SimNetwork.Frame(machine, to, service, type, Unpooled.wrappedBuffer(body)));
@@ -166,6 +170,13 @@ final class SimConnection implements Connection {
         if (flow != null) {
             full |= flow.isBacklogged() && unsentBytes() > LOW_WATER_BYTES;
             flow.enforceUnsent();
+        }
+    }
+
+    /** For sending or receiving. */
+    void chargeFrame(int bytes) {
+        if (machine.cores() != null && peer().machine != machine) {
+            world.work(costs -> costs.ofFrame(service, bytes));
         }
     }
 

@@ -234,6 +234,7 @@ final class SimInbox {
             Packet packet = incoming.remove();
             incomingBytes -= packet.body.length;
             receivedBytes += packet.endOffset == 0 ? HEADER_BYTES + packet.body.length : 0;
+            owner.chargeFrame(packet.body.length);
             begun = false;
             trickling.remove(packet.body);
             if (packet.end != null) {

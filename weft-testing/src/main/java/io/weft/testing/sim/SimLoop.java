@@ -7,10 +7,14 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated thread. It takes its tasks in turns, and what it does after waiting for a disk happens that much later. */
+/**
+ * A simulated thread. It takes its tasks in turns, and what it does after waiting for a disk happens that much later. So does what
+ * follows work that is charged, for which it also keeps one of the machine's {@link SimCores}.
+ */
 final class SimLoop implements Loop {
     private static final long WAKE_NS = 10_000;
     private static final int MOST_TASKS_AFTER_TURN = 1_000_000;
@@ -24,6 +28,12 @@ final class SimLoop implements Loop {
     private final Runnable turn = this::turn;
     private boolean turnScheduled;
     private long busyUntilNs;
+
+    /** The tasks that are left of a turn whose slice has run out. */
+    private int leftInTurn;
+
+    /** Work that has been done, and for which no core has been kept yet. */
+    private long owedNs;
 
     SimLoop(SimWorld world, SimHost host, String name) {
         this.world = world;
@@ -46,6 +56,15 @@ final class SimLoop implements Loop {
 
     void block(long durationNs) {
         busyUntilNs = freeAtNs() + durationNs;
+    }
+
+    void work(ToLongFunction<WorkCosts> cost) {
+        SimCores cores = host.machine().cores();
+        if (cores != null) {
+            long durationNs = cost.applyAsLong(cores.costs());
+            owedNs += durationNs;
+            block(durationNs);
+        }
     }
 
     @Override
@@ -93,6 +112,7 @@ final class SimLoop implements Loop {
     @Override
     public Connection connect(Endpoint endpoint, Receiver receiver) {
         host.countConnect();
+        world.work(WorkCosts::connectionNs);
         if (host.shakesHands()) {
             deliver(receiver::onArriving);
         }
@@ -114,27 +134,77 @@ final class SimLoop implements Loop {
     }
 
     private void turn() {
-        if (!host.isAlive() || host.isPaused()) {
+        SimCores cores = host.machine().cores();
+        if (cores == null) {
+            runTasks();
             turnScheduled = false;
+        } else {
+            cores.use(this::takeSlice, this::afterSlice);
+        }
+    }
+
+    private long takeSlice() {
+        if (owedNs == 0) {
+            runTasks();
+        }
+        long usedNs = Math.min(owedNs, SimCores.SLICE_NS);
+        owedNs = host.isAlive() ? owedNs - usedNs : 0;
+        return usedNs;
+    }
+
+    private void afterSlice() {
+        if (owedNs > 0) {
+            turn();
+            return;
+        }
+        turnScheduled = false;
+        if (mayRun() && !(inbox.isEmpty() && afterTurn.isEmpty())) {
+            wake();
+        }
+    }
+
+    private boolean mayRun() {
+        return host.isAlive() && !host.isPaused();
+    }
+
+    private void runTasks() {
+        if (!mayRun()) {
             return;
         }
         world.setRunning(this);
-        host.machine().countTurn();
+        if (leftInTurn == 0) {
+            leftInTurn = inbox.size();
+            host.machine().countTurn();
+            work(WorkCosts::turnNs);
+        }
         try {
-            for (int left = inbox.size(); left > 0; left--) {
-                inbox.remove().run();
+            while (leftInTurn > 0) {
+                leftInTurn--;
+                run(inbox.remove());
+                if (owedNs >= SimCores.SLICE_NS) {
+                    break;
+                }
             }
-            for (int done = 0; !afterTurn.isEmpty(); done++) {
+            for (int done = 0; leftInTurn == 0 && !afterTurn.isEmpty(); done++) {
                 if (done == MOST_TASKS_AFTER_TURN) {
                     throw new IllegalStateException("a turn that never ends");
                 }
-                afterTurn.remove().run();
+                run(afterTurn.remove());
             }
         } catch (SimHost.Stopped e) {
             inbox.clear();
         }
         world.setRunning(null);
-        turnScheduled = false;
+    }
+
+    private void run(Runnable task) {
+        SimCores cores = host.machine().cores();
+        if (cores == null || cores.costs().measured() == 0) {
+            task.run();
+        } else {
+            long realNs = world.stopwatch().time(name, task);
+            work(costs -> (long) (realNs * costs.measured()));
+        }
     }
 
     @Override

@@ -24,6 +24,7 @@ public final class SimMachine {
     private final Map<MemoryUse, Long> memoryLimits = new EnumMap<>(MemoryUse.class);
     private final Map<SimMachine, Principal> principalsAt = new HashMap<>();
     private @Nullable SimHost host;
+    private @Nullable SimCores cores;
     private Principal principal = Principal.TRUSTED;
     private int release = Connection.RELEASE;
     private boolean powered = true;
@@ -124,7 +125,22 @@ public final class SimMachine {
         periodNs = period.toNanos();
     }
 
-    /** How often its threads have woken. Work takes no time here, so real threads wake less often. */
+    /** From now on its work takes time, on so many cores. Until this is called, work takes none. */
+    public void limitCores(int count, WorkCosts costs) {
+        cores = new SimCores(world, count, costs);
+    }
+
+    /** How long its cores have worked in all, since they were limited. */
+    public long busyNs() {
+        return cores == null ? 0 : cores.busyNs();
+    }
+
+    @Nullable
+    SimCores cores() {
+        return cores;
+    }
+
+    /** How often its threads have woken. Unless work takes time here, real threads wake less often. */
     public long turns() {
         return turns;
     }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class SimWorld {
     private final Map<String, String> names = new HashMap<>();
     private final SimNetwork network = new SimNetwork(this);
     private final Map<String, SimObjectStore> objectStores = new TreeMap<>();
+    private final Stopwatch stopwatch = new Stopwatch();
     private long nowNs;
     private long eventCount;
     private @Nullable SimLoop running;
@@ -122,6 +124,18 @@ public final class SimWorld {
         if (running != null) {
             running.block(durationNs);
         }
+    }
+
+    /** Charges the running loop for work, if its machine's {@linkplain SimMachine#limitCores cores are limited}. */
+    public void work(ToLongFunction<WorkCosts> cost) {
+        if (running != null) {
+            running.work(cost);
+        }
+    }
+
+    /** What tasks really took, on machines whose costs are {@linkplain WorkCosts#measured measured}. */
+    public Stopwatch stopwatch() {
+        return stopwatch;
     }
 
     /** Any call of a real disk can take seconds, so a lane's loop must make none. */
