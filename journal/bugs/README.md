@@ -42,7 +42,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
 | [held-batches-trickle-through-a-small-ring](held-batches-trickle-through-a-small-ring.md) | After an outage, held batches get through at one ringful a second |
 | [fixes-keep-recovery-sends-idle-kafka-group-out-of-range](fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md) | A recovery sets a transactional Kafka group back to offset 0, so its consumers skip every kept record |
-| [fixes-keep-third-cluster-detaches-standby-at-promotion](fixes-keep-third-cluster-detaches-standby-at-promotion.md) | A retired cluster's answer makes a healthy standby refuse its promotion, for good |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
@@ -103,6 +102,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | --- | --- |
 | [tools-lag-omits-messages-that-a-recovery-kept](tools-lag-omits-messages-that-a-recovery-kept.md) | After a recovery, a group's exact lag left out archived messages |
 | [fixes-txn-kafka-transaction-and-deletion-wait-for-each-other](fixes-txn-kafka-transaction-and-deletion-wait-for-each-other.md) | A Kafka transaction and a topic's deletion waited for each other |
+| [fixes-keep-third-cluster-detaches-standby-at-promotion](fixes-keep-third-cluster-detaches-standby-at-promotion.md) | A retired cluster's answer made a healthy standby refuse its promotion, for good |
 | [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | A restarted Streams program waited for its own transaction |
 | [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |
 | [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |

@@ -62,6 +62,7 @@ final class CutFollower {
     private final RoomMaker room;
     private final SegmentCopier copier;
     private final PartnerLink link;
+    private final PartnerLink partnerOnly;
     private @Nullable Failure handOverRefusal;
     private long reportedEnd;
 
@@ -82,6 +83,7 @@ final class CutFollower {
         this.room = new RoomMaker(pair, leadership);
         this.copier = new SegmentCopier(pair, leadership);
         this.link = new PartnerLink(pair, leadership, configured);
+        this.partnerOnly = new PartnerLink(pair, leadership, List.of());
         this.probe = new PromotionProbe(pair, leadership, link);
         this.handOverUntilNs = loop.nowNs();
         this.nextWarningNs = loop.nowNs();
@@ -131,6 +133,7 @@ final class CutFollower {
         boolean isNew = pair.root.view().fact(Lineage.class) == null;
         if (!leadership.isActive() || !(isNew || role.follows() || role == Role.PROMOTED)) {
             link.disconnect();
+            partnerOnly.disconnect();
             return;
         }
         long beganNs = loop.nowNs();
@@ -181,10 +184,12 @@ final class CutFollower {
         return new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, why));
     }
 
+    /** Any other cluster agrees too, and does nothing. So the news goes to every address, but only the partner's can confirm it. */
     private CompletableFuture<Done> tellOfPromotion() {
         long id = pair.counterpart().id();
-        return link.ask(new Supersede(id, pair.self().addresses()))
-                .thenCompose(told -> leadership.commit(new EndPair(id)));
+        Supersede news = new Supersede(id, pair.self().addresses());
+        link.askEach(news);
+        return partnerOnly.ask(news).thenCompose(told -> leadership.commit(new EndPair(id)));
     }
 
     private CompletableFuture<Done> follow() {

@@ -14,6 +14,7 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,11 @@ final class PartnerLink {
     private final List<String> configured;
     private @Nullable ClientContext partner;
 
-    /** It is closed when the leadership ends. {@code configured} are tried besides the addresses that the pair knows. */
+    /**
+     * It is closed when the leadership ends.
+     *
+     * @param configured are tried besides the addresses that the pair knows. They may be those of an earlier partner
+     */
     PartnerLink(Pair pair, Leadership leadership, List<String> configured) {
         this.pair = pair;
         this.loop = leadership.loop();
@@ -48,16 +53,11 @@ final class PartnerLink {
         return reply;
     }
 
-    /** Asks at every address at once, and gives the answers that come within a moment. */
-    <R> CompletableFuture<List<R>> askEach(Request<R> request) {
-        CompletableFuture<List<R>> answers = new CompletableFuture<>();
+    /** Asks at every address at once, and gives the answers that come within a moment, by address. */
+    <R> CompletableFuture<Map<String, R>> askEach(Request<R> request) {
+        CompletableFuture<Map<String, R>> answers = new CompletableFuture<>();
         OneCall.sendToAll(
-                new PartnerLoop(loop),
-                addresses(),
-                Service.FRONT,
-                request,
-                Times.RELAYED_CALL_NS,
-                answered -> answers.complete(List.copyOf(answered.values())));
+                new PartnerLoop(loop), addresses(), Service.FRONT, request, Times.RELAYED_CALL_NS, answers::complete);
         return answers;
     }
 

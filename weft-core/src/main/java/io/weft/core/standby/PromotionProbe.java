@@ -9,7 +9,7 @@ import io.weft.protocol.front.Pairing.Role;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -70,20 +70,25 @@ final class PromotionProbe {
         return over;
     }
 
-    private CompletableFuture<Boolean> judge(List<Standing> answers) {
+    private CompletableFuture<Boolean> judge(Map<String, Standing> answers) {
         long id = pair.partner().id();
         long silentMs = TimeUnit.NANOSECONDS.toMillis(Math.min(leadership.loop().nowNs() - cutNs, Times.REQUEST_NS));
         return leadership
                 .commit(
-                        answers.stream().anyMatch(this::hasDetached)
+                        answers.entrySet().stream().anyMatch(answer -> hasDetached(answer.getKey(), answer.getValue()))
                                 ? new EndPair(id)
                                 : new NoteSilence(pair.loaded().mark(), silentMs))
-                .thenApply(done -> answers.stream().anyMatch(other -> other.promotedFrom() == id));
+                .thenApply(done -> answers.values().stream().anyMatch(other -> other.promotedFrom() == id));
     }
 
-    /** One in another history has been promoted, recovered or restored instead. */
-    private boolean hasDetached(Standing other) {
+    /**
+     * One in another history has been promoted, recovered or restored instead. One that is neither at the partner's addresses nor orders
+     * may have left an earlier pair.
+     */
+    private boolean hasDetached(String address, Standing other) {
         return other.history().equals(pair.history())
+                && (pair.partner().addresses().contains(address)
+                        || !other.partner().role().isReadOnly())
                 && (other.partner().role() == Role.ALONE
                         || other.partner().id() != pair.partner().id());
     }

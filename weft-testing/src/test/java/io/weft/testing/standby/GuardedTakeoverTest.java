@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A takeover carries out nothing that was called off, and gives no position twice. */
 class GuardedTakeoverTest {
@@ -93,18 +92,43 @@ class GuardedTakeoverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/fixes-keep-third-cluster-detaches-standby-at-promotion.md",
-            withExceptions = AssertionError.class)
     void aRetiredClusterHasNoSayInAPromotion() {
+        moveOnToNorth().machines().forEach(SimMachine::cutPower);
+
+        assertThatCode(() -> sites.promote(sites.west)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRetiredClusterCannotHearOfAPromotionForTheOldPrimary() {
+        SimCluster north = moveOnToNorth();
+        north.machines().forEach(SimMachine::cutPower);
+        sites.promote(sites.west);
+        sites.world.run(ofSeconds(60));
+        north.ids().forEach(north::start);
+
+        sites.awaitRole(north, Role.SUPERSEDED);
+    }
+
+    @Test
+    void aPrimaryThatHasHandedOverToAnotherStillSaysThatItHasDetachedItsStandby() {
+        sites.start().west.machines().forEach(SimMachine::pause);
+        sites.east.await(sites.client(sites.east).admin().standby().detach());
+        SimCluster north = sites.east.standby("wx", 1).start();
+        sites.switchTo(north);
+        north.machines().forEach(SimMachine::cutPower);
+        sites.west.machines().forEach(SimMachine::resume);
+
+        assertThatThrownBy(() -> sites.promote(sites.west)).hasMessageContaining("has been detached");
+    }
+
+    /** West ends as the standby of a third cluster. Its files still name east, which runs. */
+    private SimCluster moveOnToNorth() {
         sites.start().switchTo(sites.west);
         sites.west.await(sites.client(sites.west).admin().standby().detach());
         SimCluster north = sites.west.standby("wx", 1).start();
         sites.switchTo(north);
         sites.awaitCaughtUp(sites.west);
-        north.machines().forEach(SimMachine::cutPower);
-
-        assertThatCode(() -> sites.promote(sites.west)).doesNotThrowAnyException();
+        return north;
     }
 
     @Test
