@@ -1,6 +1,6 @@
 # Readers and members over HTTP go on through a recovery with no error
 
-**Open.** Found by an independent test of the Python and Node.js clients.
+**Fixed.** Found by an independent test of the Python and Node.js clients.
 
 **How it shows.** Readers and members of both clients went from `old-4` to `new-0`, where they should fail as `other_history`. They kept five messages that the log no longer has. Publishers did fail.
 
@@ -8,6 +8,9 @@
 
 **Cause, from reading the code.** `HistoryCheck` runs only when a request arrives, and `HistoryGate.enter` ends no open stream. The stream's reader belongs to the node's own client, which is bound to no history, so it connects again and reads on.
 
-**Fix to try.** Bind every session to a history, and end it with the cause as soon as that changes.
+**Fix.** Every step of a read, and of any request that names a `history`, first compares the node's history with its own (`Exchange.attempt`). A node enters a history before anything of it reaches a loop, so nothing of the new one is printed.
+A stream that has nothing to print ends at its next heartbeat. A publish that names a history is refused if that changes while it waits for its quota or its body.
 
-**Test.** `StreamHistoryTest.aRecoveryEndsItThoughItsNodeKeepsRunning`, which is expected to fail. It covers a plain reader.
+**Test.** `StreamHistoryTest.aRecoveryEndsItThoughItsNodeKeepsRunning`, for two kinds of reader and a member.
+
+**Cost.** One volatile read for each piece of an answer.

@@ -95,14 +95,18 @@ export class Route {
     }
   }
 
-  open<T>(path: string, silenceMs: number): Promise<Lines<T>> {
+  async open<T>(path: string, silenceMs: number): Promise<Lines<T>> {
     const index = this.index;
-    return this.#request("GET", path, undefined, {}, silenceMs, async (answer) => ({
+    const lines = await this.#request<Lines<T>>("GET", path, undefined, {}, silenceMs, async (answer) => ({
       index,
       header: (name) => answer.headers[name] as string | undefined,
       lists: this.#lists<T>(answer, index, silenceMs),
       close: () => answer.destroy(),
     }));
+    if (lines.header("weft-history")) return lines;
+    // A node of release 0.6 names none if it was asked before it had joined its cluster.
+    lines.close();
+    throw new WeftError("unavailable", `${this.transport.nodes[index]} named no history in Weft-History`);
   }
 
   async *#lists<T>(answer: IncomingMessage, index: number, silenceMs: number): AsyncGenerator<[T[], number]> {

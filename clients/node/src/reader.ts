@@ -72,7 +72,7 @@ export class Reader implements AsyncIterable<Message> {
       const path = target("/v1/messages", { ...parameters, from: this.bookmark, history: this.history });
       try {
         this.#lines = await this.#route.open(path, follow ? SILENCE_MS : SILENCE_WITHOUT_HEARTBEATS_MS);
-        this.history = this.#lines.header("weft-history") ?? this.history;
+        this.history = this.#lines.header("weft-history");
         return this.#goOnFrom(this.#lines.header("weft-bookmark") ?? this.bookmark);
       } catch (thrown) {
         await this.#recover(asWeftError(thrown), retries);

@@ -93,6 +93,10 @@ class Route:
         with self._unreachable():
             async with asyncio.timeout(silence):
                 answer = await self._request("GET", path, None, None)
+        if "Weft-History" not in answer.headers:
+            # A node of release 0.6 names none if it was asked before it had joined its cluster.
+            answer.close()
+            raise WeftError("unavailable", f"{answer.url.origin()} named no history in Weft-History")
         return Lines(answer, index, self._lines(answer, index, silence))
 
     async def _lines(

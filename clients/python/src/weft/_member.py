@@ -172,7 +172,7 @@ class Member:
             except WeftError as error:
                 await retries.after(error)
             else:
-                self._parameters["history"] = lines.headers.get("Weft-History")
+                self._parameters["history"] = lines.headers["Weft-History"]
                 self._stream = _Stream(lines, self._route, self._group)
                 return
 

@@ -100,7 +100,7 @@ class Reader:
             except WeftError as error:
                 await self._recover(error, retries)
             else:
-                self.history = self._lines.headers.get("Weft-History", self.history)
+                self.history = self._lines.headers["Weft-History"]
                 self._go_on_from(self._lines.headers["Weft-Bookmark"])
                 return
 

@@ -1,5 +1,6 @@
 package io.weft.node.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Principal;
@@ -38,7 +39,9 @@ record ApiHandler(MessagesApi api, HistoryGate histories, Callers callers, Hando
     /** No answer may pass for one of another history, or for whole if it is not. */
     private void guardAnswer(Exchange exchange) {
         Query query = new Query(exchange.request().uri());
-        HistoryCheck.apply(histories.history(), query, exchange);
+        HistoryCheck history = new HistoryCheck(histories);
+        exchange.keepTo(history);
+        history.bind(query, exchange.request().method().equals(HttpMethod.GET));
         if (!query.flag("follow") && !query.flag("bookmark")) {
             exchange.holdIfUnchunked(api.memory(MemoryUse.HTTP_LINES));
         }

@@ -54,6 +54,7 @@ final class Exchange {
     private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
     private Consumer<HttpContent> bodyReader = content -> {};
     private @Nullable HeldBody held;
+    private @Nullable HistoryCheck history;
     private boolean keepAlive;
     private boolean received;
     private State state = State.UNANSWERED;
@@ -100,6 +101,11 @@ final class Exchange {
     SSLSession tls() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         return tls == null ? null : tls.engine().getSession();
+    }
+
+    /** The answer names that history, and each further step checks it first. */
+    void keepTo(HistoryCheck check) {
+        history = check;
     }
 
     /** Lets the connection take another request, if the client wants that. */
@@ -169,6 +175,9 @@ final class Exchange {
     void attempt(Runnable step) {
         try {
             if (isOpen()) {
+                if (history != null) {
+                    history.check();
+                }
                 step.run();
             }
         } catch (RuntimeException e) {
@@ -311,6 +320,9 @@ final class Exchange {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
                 .set("x-content-type-options", "nosniff");
+        if (history != null && history.history().isKnown()) {
+            answerHeaders.set("weft-history", history.history().toString());
+        }
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             answerHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Weft\"");
         } else if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)

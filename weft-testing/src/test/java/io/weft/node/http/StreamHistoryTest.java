@@ -1,5 +1,7 @@
 package io.weft.node.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,9 +23,6 @@ class StreamHistoryTest {
     private final KeptLog log = new KeptLog(cluster);
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/thin-reader-opened-at-start-misses-restore.md",
-            withExceptions = AssertionError.class)
     void oneThatOpensBeforeItsNodeHasJoinedIsRefusedOrToldIt() {
         log.publish("t", 5);
         String history = cluster.await(log.weft.historyAsync());
@@ -39,15 +38,13 @@ class StreamHistoryTest {
         assertThat(stream.status() + " " + stream.history()).matches("503 .*|200 " + history);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/thin-open-streams-cross-a-recovery-untold.md",
-            withExceptions = AssertionError.class)
-    void aRecoveryEndsItThoughItsNodeKeepsRunning() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "&heartbeat=true", "&group=g"})
+    void aRecoveryEndsItThoughItsNodeKeepsRunning(String kind) throws IOException {
         log.publish("t", 5);
-        SimCall stream = http.get(1, FOLLOW);
+        SimCall stream = http.get(1, FOLLOW + kind);
         log.world.run(ofSeconds(2));
-        assertThat(HttpScene.values(HttpScene.drain(stream))).hasSize(5);
+        assertThat(HttpScene.drain(stream)).filteredOn(line -> line.has("value")).hasSize(5);
         DamagedArchive damaged = new DamagedArchive(log);
         List<Long> lost = damaged.batchesOf(log.sent().get(4));
         List<Integer> brokers = cluster.ids().stream().skip(3).toList();
