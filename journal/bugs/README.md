@@ -9,10 +9,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | Bug | What happened |
 | --- | --- |
 | [product-running-consumer-passes-forced-trim](product-running-consumer-passes-forced-trim.md) | After a recovery and a forced trim, a running Kafka consumer of a compacted topic passed a lost record untold |
-| [thin-reader-opened-at-start-misses-restore](thin-reader-opened-at-start-misses-restore.md) | A reader that opens while its node starts has no history, and skips messages after a restore |
-| [thin-open-streams-cross-a-recovery-untold](thin-open-streams-cross-a-recovery-untold.md) | Readers and members over HTTP go on through a recovery with no error |
 | [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` has emptied is still delivered to Weft's readers |
-| [ops-racks-min-accepted-and-ignored](ops-racks-min-accepted-and-ignored.md) | `racks.min=2` is accepted and shown where it has no effect |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
 | [use-lag-of-compacted-topic-is-called-exact](use-lag-of-compacted-topic-is-called-exact.md) | A group's lag counts what compaction has dropped, and is called exact |
@@ -21,7 +18,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [limited-readers-download-twice-from-thin-nodes](limited-readers-download-twice-from-thin-nodes.md) | Readers with limited rights download some messages two or three times if the nodes' links are thin |
 | [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
-| [ops-recovery-hangs-on-racks-min](ops-recovery-hangs-on-racks-min.md) | With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room |
 | [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
 | [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
 | [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |
@@ -100,6 +96,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [ops-recovery-hangs-on-racks-min](ops-recovery-hangs-on-racks-min.md) | With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room |
+| [ops-racks-min-accepted-and-ignored](ops-racks-min-accepted-and-ignored.md) | `racks.min=2` is accepted and shown where it has no effect |
+| [thin-open-streams-cross-a-recovery-untold](thin-open-streams-cross-a-recovery-untold.md) | Readers and members over HTTP go on through a recovery with no error |
+| [thin-reader-opened-at-start-misses-restore](thin-reader-opened-at-start-misses-restore.md) | A reader that opens while its node starts has no history, and skips messages after a restore |
 | [tools-lag-omits-messages-that-a-recovery-kept](tools-lag-omits-messages-that-a-recovery-kept.md) | After a recovery, a group's exact lag left out archived messages |
 | [fixes-txn-kafka-transaction-and-deletion-wait-for-each-other](fixes-txn-kafka-transaction-and-deletion-wait-for-each-other.md) | A Kafka transaction and a topic's deletion waited for each other |
 | [fixes-keep-third-cluster-detaches-standby-at-promotion](fixes-keep-third-cluster-detaches-standby-at-promotion.md) | A retired cluster's answer made a healthy standby refuse its promotion, for good |

@@ -1,6 +1,6 @@
 # With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room
 
-**Open.** Found by an independent test of operators' procedures.
+**Fixed.** Found by an independent test of operators' procedures.
 
 **How it shows.** `weft admin recover --accept-data-loss` said that it needs f+1 brokers with room, which it had, and had not ended after 60 s. It ended within seconds of `weft admin settings racks.min=1`.
 
@@ -8,6 +8,8 @@
 
 **Cause, from reading the code.** `SubstituteWriter` writes segments of batches, and `Peers` asks two racks of every such writer. `Recovery.Job.answer` has one text for any wait.
 
-**Fix to try.** Let the recovery store on one rack, as its epochs and checkpoints do, and make each wait name its real cause.
+**Fix.** `racks.min` holds back acknowledgements, and a recovery only stores again what was acknowledged. So its writer no longer insists on two racks, and repair spreads the copies later. If brokers or machines are lacking, the wait says which.
 
-**Test.** `RecoveryInOneRackTest.itEnds`, which is expected to fail. Beside it, `itEndsOnceTheSettingIsLowered` passes.
+**Test.** `RecoveryInOneRackTest.itEnds`, which also checks that publishers still wait.
+
+**Cost.** None. The topic's files, from which the batches come, lay in one rack already.

@@ -64,6 +64,10 @@ public record Configuration(Settings settings, Path folder) {
                 && !settings.get(StoreSettings.ARCHIVE_URL).isEmpty()) {
             throw new IllegalArgumentException("a standby cannot have an object store: remove archive.url or follow");
         }
+        if (settings.get(NodeSettings.FAULTS) == 0 && settings.get(StoreSettings.MIN_RACKS) > 1) {
+            throw new IllegalArgumentException(
+                    "with faults=0 no message is in two racks: remove racks.min, or create the cluster with faults=1");
+        }
         checkExposure(settings);
         KafkaRole.check(settings);
         address(NodeSettings.ADVERTISE, NodeSettings.address(settings));

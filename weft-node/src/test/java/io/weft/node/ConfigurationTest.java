@@ -57,6 +57,7 @@ class ConfigurationTest {
         assertRefused("data.dir = /a,/b/../a", "expected different folders");
         assertRefused("data.dir = /a,", "expected different folders");
         assertRefused("root.dir = a, b", "root.dir is 'a, b': expected one folder");
+        assertRefused("faults = 0\nracks.min = 2", "remove racks.min");
         assertRefused("tls.ca = ca.pem", "Set all three");
         assertThatThrownBy(() -> load(new byte[0])).hasMessageContaining("cluster.id is missing");
     }

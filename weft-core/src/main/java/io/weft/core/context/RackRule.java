@@ -52,6 +52,16 @@ public final class RackRule {
                         > 1;
     }
 
+    /** Why {@code racks.min=2} would have no effect, or nothing. */
+    public static String whyNotInsisted(ClusterView view, int copies) {
+        if (applies(view, copies)) {
+            return "";
+        }
+        return copies > 1
+                ? "racks.min=2 has no effect until every node runs release 0.6 or later. Upgrade or remove the others: see `weft status`"
+                : "with f = 0 no message is in two racks, so racks.min must be 1";
+    }
+
     private static boolean applies(ClusterView view, int copies) {
         return copies > 1 && view.hasFormat(6);
     }

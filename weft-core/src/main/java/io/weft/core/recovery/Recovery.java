@@ -8,6 +8,7 @@ import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.context.Agent;
+import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.epochlog.EpochLog;
 import io.weft.core.epochlog.EpochSalvage;
 import io.weft.core.epochlog.Substitutes;
@@ -413,7 +414,10 @@ public final class Recovery implements RootPart {
                         .thenComposeAsync(command -> submit(command, made), root.loop());
             }
             if (!applied.isDone()) {
-                return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room");
+                String lacking =
+                        new ReplicaPlacement(state.view().members().values(), state.faults() + 1, false).shortfall();
+                return new RecoveryState("storing what was rebuilt, which needs "
+                        + (lacking.isEmpty() ? "f+1 brokers with room" : lacking));
             }
             outcome(applied);
             return planner.join().stateWith(made);

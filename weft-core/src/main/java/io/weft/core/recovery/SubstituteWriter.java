@@ -96,6 +96,12 @@ final class SubstituteWriter implements SegmentWriter.Listener {
         return true;
     }
 
+    /** A recovery must end with one rack left. Repair spreads the copies once another is back. */
+    @Override
+    public boolean storesNewMessages() {
+        return false;
+    }
+
     private void store(PositionRange range, ByteBuf bytes) {
         digests.digest(reader.wrap(bytes, 0, bytes.writerIndex()));
         int messages = reader.messages();

@@ -14,6 +14,7 @@ import io.weft.core.settings.SettingsRegistry.FileValue;
 import io.weft.core.settings.SettingsRegistry.ReportFile;
 import io.weft.core.settings.SettingsRegistry.SetValues;
 import io.weft.core.settings.SettingsRegistry.Value;
+import io.weft.core.view.Faults;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
@@ -46,7 +47,7 @@ public final class SettingsAgent {
         this.own = own;
         this.inForce = own;
         front.onRequest(ListSettings.class, new RequestLimiter<>(4, SettingsAgent::list));
-        front.onChange(ChangeSettings.class, SettingsAgent::change);
+        front.onChange(ChangeSettings.class, this::change);
         front.forwardAdmin(Remove.class, request -> request);
         agent.onJoined(front.loop(), cluster -> {
             SettingsInForce.follow(cluster, own, this::onChange);
@@ -90,7 +91,7 @@ public final class SettingsAgent {
         cluster.askRoot(request, reply::send, reply::fail);
     }
 
-    private static void change(Cluster cluster, ChangeSettings request, PendingChange<SettingsList> change) {
+    private void change(Cluster cluster, ChangeSettings request, PendingChange<SettingsList> change) {
         List<Value> values;
         try {
             values = request.changes().stream().map(SettingsAgent::parse).toList();
@@ -98,7 +99,14 @@ public final class SettingsAgent {
             change.fail(new Failure(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        change.submit(new SetValues(values));
+        // The root checks this too, but only from format 7 on.
+        int promised = Faults.in(cluster.view(), own.get(NodeSettings.FAULTS)).promised();
+        String obstacle = SettingsRegistry.obstacle(values, cluster.view(), promised);
+        if (obstacle.isEmpty() || cluster.view().hasFormat(7)) {
+            change.submit(new SetValues(values));
+        } else {
+            change.fail(new Failure(Failure.Code.INVALID, obstacle));
+        }
     }
 
     private void report(Cluster cluster) {

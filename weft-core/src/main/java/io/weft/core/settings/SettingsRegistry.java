@@ -1,6 +1,7 @@
 package io.weft.core.settings;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.context.RackRule;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
@@ -9,6 +10,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.root.WayBack;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -131,6 +133,17 @@ public final class SettingsRegistry implements RootPart {
         return root.end() == 0 && root.view().hasFormat(3);
     }
 
+    /** Release 0.6 took a value that has no effect with one copy. */
+    @Override
+    public void onFormatRaised(int format) {
+        if (format == 7
+                && !obstacle(List.copyOf(values.values()), root.view(), root.promisedFaults())
+                        .isEmpty()) {
+            put(new Value(StoreSettings.MIN_RACKS.key(), "1", 1));
+            publish();
+        }
+    }
+
     @Override
     public void onMemberRemoved(int node) {
         if (root.view().hasFormat(2)) {
@@ -225,7 +238,18 @@ public final class SettingsRegistry implements RootPart {
         return votes;
     }
 
+    /** Why one of the values would be shown and have no effect, or nothing. */
+    static String obstacle(List<Value> values, ClusterView view, int promisedFaults) {
+        boolean insists =
+                values.stream().anyMatch(value -> value.key.equals(StoreSettings.MIN_RACKS.key()) && value.number > 1);
+        return insists ? RackRule.whyNotInsisted(view, promisedFaults + 1) : "";
+    }
+
     private SettingsList set(SetValues command) {
+        String obstacle = obstacle(command.values, root.view(), root.promisedFaults());
+        if (root.view().hasFormat(7) && !obstacle.isEmpty()) {
+            throw new Refusal(Failure.Code.INVALID, obstacle);
+        }
         for (Value value : command.values) {
             int node = StoreSettings.nodeOfRetentionKey(value.key);
             Member member = root.view().members().get(node);

@@ -58,6 +58,7 @@ final class Peers {
     private final MeterRegistry metrics;
     private final Routes routes;
     private final boolean batches;
+    private final boolean mayInsist;
     private final int lane;
     private final int firstFaults;
     private final Map<Replica, Peer> peers = new LinkedHashMap<>();
@@ -88,11 +89,19 @@ final class Peers {
     private long brokers;
     private boolean changed = true;
 
-    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, Kind kind, int segmentLane, int firstFaults) {
+    Peers(
+            Cluster cluster,
+            MeterRegistry metrics,
+            Routes routes,
+            Kind kind,
+            int segmentLane,
+            int firstFaults,
+            boolean areNew) {
         this.cluster = cluster;
         this.metrics = metrics;
         this.routes = routes;
         this.batches = kind == Kind.BATCHES;
+        this.mayInsist = batches && areNew;
         this.lane = batches ? segmentLane : StoreMessages.SYSTEM_LANE;
         this.firstFaults = firstFaults;
         this.copies = firstFaults + 1;
@@ -117,7 +126,7 @@ final class Peers {
             ruledMembers = view.members();
             facts = view.facts();
             copies = Faults.in(view, firstFaults).copies();
-            insists = batches && RackRule.isInsisted(view, copies);
+            insists = mayInsist && RackRule.isInsisted(view, copies);
             twoRacks = insists || RackRule.twoCount(view, copies);
             Set<Integer> before = fullest;
             fullest = batches ? FullestBrokers.in(view) : Set.of();

@@ -108,6 +108,11 @@ public final class SegmentWriter {
             return false;
         }
 
+        /** Whether its batches are yet to be acknowledged, so that {@code racks.min} holds for them. */
+        default boolean storesNewMessages() {
+            return true;
+        }
+
         /** Its part of one lane's room for open segments. */
         default double roomShare() {
             return 1;
@@ -137,7 +142,8 @@ public final class SegmentWriter {
                 .onNotice(StoreMessages.AppendRefused.class, this::onRefused)
                 .onClose(this::onDisconnected);
         int faults = settings.get(NodeSettings.FAULTS);
-        this.peers = new Peers(cluster, host.metrics(), routes, kind, segmentLane, faults);
+        this.peers =
+                new Peers(cluster, host.metrics(), routes, kind, segmentLane, faults, listener.storesNewMessages());
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
         this.limits = new SegmentLimits(settings, kind, segments, lifetime);
         limits.follow(cluster.view(), listener.roomShare());

@@ -1,7 +1,5 @@
 package io.weft.node.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +10,8 @@ import io.weft.testing.recovery.DamagedArchive;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream belongs to one history. Node 1 serves it, and stores no messages. */
 class StreamHistoryTest {
@@ -44,7 +43,9 @@ class StreamHistoryTest {
         log.publish("t", 5);
         SimCall stream = http.get(1, FOLLOW + kind);
         log.world.run(ofSeconds(2));
-        assertThat(HttpScene.drain(stream)).filteredOn(line -> line.has("value")).hasSize(5);
+        assertThat(HttpScene.drain(stream))
+                .filteredOn(line -> line.has("value"))
+                .hasSize(5);
         DamagedArchive damaged = new DamagedArchive(log);
         List<Long> lost = damaged.batchesOf(log.sent().get(4));
         List<Integer> brokers = cluster.ids().stream().skip(3).toList();

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code racks.min=2} and one rack left, a recovery puts lost batches back from a topic's files. */
 class RecoveryInOneRackTest {
@@ -19,9 +18,11 @@ class RecoveryInOneRackTest {
     private final KeptLog log = new KeptLog(twoRacks());
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/ops-recovery-hangs-on-racks-min.md", withExceptions = AssertionError.class)
     void itEnds() throws IOException {
         assertThat(recover()).isCompleted();
+        log.reconnect();
+        assertThat(log.read("orders")).isEqualTo(log.sent("orders"));
+        assertThat(log.cluster.status().waitingFor()).contains("racks.min");
     }
 
     @Test

@@ -3,20 +3,24 @@ package io.weft.testing.store;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Admin;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers 4 and 5 are in one rack, and 6 and 7 in another, with f = 1. The voters stand apart. */
 class RacksTest {
@@ -115,7 +119,6 @@ class RacksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/ops-racks-min-accepted-and-ignored.md", withExceptions = AssertionError.class)
     void theSettingIsRefusedOrHoldsWithOneCopy() {
         FilledCluster filled = new FilledCluster(new SimCluster(1, 0)).publish(1);
 
@@ -127,6 +130,27 @@ class RacksTest {
         assertThat(isSet && filled.takesAPublish())
                 .as("one rack acknowledges with racks.min=2")
                 .isFalse();
+    }
+
+    @Test
+    void theSettingIsRefusedWhileAMemberHoldsUpTheUpgradeThatBringsIt() throws IOException {
+        SimCluster old = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("dropped/c8f3c50e.zip")));
+        old.start(1);
+        old.start(2);
+        old.start(3);
+        old.world().run(Duration.ofMillis(1));
+        old.world()
+                .runUntil("the root has begun", ofSeconds(30), () -> old.node(1).format() == 5);
+        old.machine(3).kill();
+        old.world().run(ofSeconds(20));
+        Admin admin = old.client("operator").admin();
+
+        assertThatThrownBy(() -> old.await(admin.changeSettings(Map.of("racks.min", "2"))))
+                .hasMessageContaining("release 0.6");
+
+        old.start(3);
+        old.world().runUntil("it is upgraded", ofSeconds(30), () -> old.node(1).format() >= 7);
+        old.await(admin.changeSettings(Map.of("racks.min", "2")));
     }
 
     @Test
