@@ -81,6 +81,11 @@ public record KeptTopic(
         return copiedBytes - tidied.freedBytes;
     }
 
+    /** Its files have all that it keeps from this position on. Floors do not count. */
+    public long unbrokenFrom() {
+        return Math.max(from, lostTo);
+    }
+
     /** Below this position tombstones have been dropped. */
     public long tombstonesFrom() {
         return tidied.cleaned.tombstonesFrom;

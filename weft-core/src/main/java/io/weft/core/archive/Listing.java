@@ -56,7 +56,7 @@ public record Listing(
     /** For one topic: the position from which its files or the log have all that it keeps. Floors do not count. */
     public long keptFrom() {
         return kept.stream()
-                .mapToLong(topic -> Math.max(topic.from(), topic.lostTo()))
+                .mapToLong(KeptTopic::unbrokenFrom)
                 .reduce(logStart, Math::min);
     }
 }

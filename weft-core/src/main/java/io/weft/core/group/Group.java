@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongBiFunction;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -399,14 +399,14 @@ final class Group {
     }
 
     /** Brings each slot back to a position, and each of Kafka's offsets to what is given for it and the revision that stored it. */
-    void goBack(long[] slotPositions, ToLongBiFunction<Offset, Long> highest) {
+    void goBack(long[] slotPositions, BiFunction<Offset, Long, Offset> highest) {
         positions = whole(positions);
         Arrays.setAll(positions, slot -> Math.min(slotPositions[slot], positions[slot]));
         reshape();
         for (Offset offset : LogOffsets.ofPartitions(offsets.values())) {
-            long most = highest.applyAsLong(offset, storedAt.getOrDefault(offset.name(), changedAt));
-            if (offset.offset() > most) {
-                setOffset(new Offset(offset.name(), most, offset.note()), changedAt);
+            Offset most = highest.apply(offset, storedAt.getOrDefault(offset.name(), changedAt));
+            if (offset.offset() > most.offset()) {
+                setOffset(most, changedAt);
             }
         }
     }

@@ -10,6 +10,7 @@ import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.TakenBack;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,7 @@ final class KeptCommits implements ShardState.Rewind {
     /** The table had at least this revision in the log that is kept. */
     private long keptRevision;
 
-    private record Commits(long[] positions, Map<String, Long> offsets) {}
+    private record Commits(long[] positions, Map<String, Offset> offsets) {}
 
     KeptCommits(GroupTable table, ShardState.Beginnings beginnings) {
         this.table = table;
@@ -71,13 +72,20 @@ final class KeptCommits implements ShardState.Rewind {
         byGroup.put(name, new Commits(positions, new HashMap<>()));
     }
 
-    private long lastKept(Commits kept, Offset offset, long storedAt) {
-        long unrecorded = storedAt <= keptRevision
-                ? offset.offset()
-                : KafkaGroups.topicOf(offset.name())
-                        .map(beginnings::firstOffset)
-                        .orElseGet(() -> beginnings.firstPosition(List.of()));
-        return kept.offsets.getOrDefault(offset.name(), unrecorded);
+    private Offset lastKept(Commits kept, Offset offset, long storedAt) {
+        Offset recorded = kept.offsets.get(offset.name());
+        return recorded != null ? recorded : storedAt <= keptRevision ? offset : atFirstKept(offset);
+    }
+
+    private Offset atFirstKept(Offset offset) {
+        String name = offset.name();
+        String topic = KafkaGroups.topicOf(name).orElse(null);
+        if (topic == null) {
+            return new Offset(name, beginnings.firstPosition(List.of()), offset.note());
+        }
+        long position = beginnings.firstPosition(topic, Integer.parseInt(name.substring(topic.length() + 1)));
+        return new Offset(
+                name, beginnings.firstOffset(topic), new TakenBack(position, offset.offset(), offset.note()).toNote());
     }
 
     private void onChange(Change change) {
@@ -108,7 +116,7 @@ final class KeptCommits implements ShardState.Rewind {
         Commits kept = byGroup.get(group);
         if (kept != null) {
             offsets.forEach(offset -> kept.offsets.compute(
-                    offset.name(), (name, earlier) -> offset.offset() < 0 ? null : offset.offset()));
+                    offset.name(), (name, earlier) -> offset.offset() < 0 ? null : offset));
         }
     }
 }

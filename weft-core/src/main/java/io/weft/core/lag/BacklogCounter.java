@@ -164,6 +164,12 @@ final class BacklogCounter {
         return marks;
     }
 
+    List<Bookmark> mark(Bookmark mark) {
+        List<Bookmark> marks = new ArrayList<>();
+        add(mark, marks);
+        return marks;
+    }
+
     void count(Runnable onDone, Consumer<Failure> onFailure) {
         if (isOverfull()) {
             onFailure.accept(sources.memory()

@@ -1,13 +1,17 @@
 package io.weft.core.lag;
 
+import java.util.HashMap;
 import static io.weft.protocol.group.GroupMessages.NO_POSITION;
+import static java.util.Objects.requireNonNull;
 
+import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.group.Coordinator.Reading;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.TakenBack;
 import io.weft.protocol.lag.LagMessages.Lag;
 import io.weft.protocol.lag.LagMessages.Loss;
 import io.weft.protocol.lag.LagMessages.NamedCount;
@@ -28,6 +32,9 @@ final class GroupBacklog {
     private final long[] skipped;
     private final List<Bookmark> whole = new ArrayList<>();
     private final Map<String, List<Bookmark>> shares = new LinkedHashMap<>();
+
+    /** For each commit that is {@link TakenBack} to a first kept record, where it had been. */
+    private final Map<Bookmark, Bookmark> asCommitted = new HashMap<>();
 
     /** Those that it names, has offsets in, or may read with limited rights. */
     private final List<String> topics = new ArrayList<>();
@@ -52,8 +59,10 @@ final class GroupBacklog {
         this.topicsKnown = readable == null || readable.known();
         topics.addAll(readable == null ? List.of() : readable.topics());
         if (Arrays.stream(state.positions()).allMatch(position -> position == NO_POSITION)) {
-            KafkaGroups.partitionOffsets(KafkaGroups.byName(state.offsets()))
-                    .forEach((partition, offset) -> markPartition(partition, offset, readable));
+            Map<String, Offset> offsets = KafkaGroups.byName(state.offsets());
+            KafkaGroups.partitionOffsets(offsets)
+                    .keySet()
+                    .forEach(partition -> markPartition(partition, requireNonNull(offsets.get(partition)), readable));
             shares.keySet().removeIf(any -> !withShares);
             return;
         }
@@ -82,7 +91,7 @@ final class GroupBacklog {
     Lag lag() {
         List<NamedCount> counts = new ArrayList<>();
         shares.forEach((share, marks) ->
-                counts.add(new NamedCount(share, counter.sum(marks).unread())));
+                counts.add(new NamedCount(share, sum(marks).unread())));
         Backlog backlog = backlog();
         return new Lag(name, backlog.unread(), backlog.unreadIsExact(), counts);
     }
@@ -90,7 +99,7 @@ final class GroupBacklog {
     /** Where its unread messages begin, or a little before. */
     List<Bookmark> unreadFrom() {
         return whole.stream()
-                .filter(mark -> counter.sum(List.of(mark)).unread() > 0)
+                .filter(mark -> sum(List.of(mark)).unread() > 0)
                 .map(counter::atPosition)
                 .toList();
     }
@@ -113,21 +122,35 @@ final class GroupBacklog {
     }
 
     private Backlog backlog() {
-        return topicsKnown ? counter.sum(whole) : counter.sum(whole).asBound();
+        return topicsKnown ? sum(whole) : sum(whole).asBound();
     }
 
-    private void markPartition(String partition, long offset, ReadableTopics.@Nullable Found readable) {
+    private Backlog sum(List<Bookmark> marks) {
+        return counter.sum(marks.stream().map(this::orEarlierCommit).toList());
+    }
+
+    private Bookmark orEarlierCommit(Bookmark mark) {
+        Bookmark commit = asCommitted.get(mark);
+        return commit != null && counter.sum(List.of(commit)).lost() > counter.sum(List.of(mark)).lost() ? commit : mark;
+    }
+
+    private void markPartition(String partition, Offset commit, ReadableTopics.@Nullable Found readable) {
         String topic = partition.substring(0, partition.indexOf('/'));
         int index = Integer.parseInt(partition.substring(topic.length() + 1));
         List<Bookmark> marks;
         if (topic.equals(KafkaGroups.WHOLE_LOG) && index == 0) {
             long[] positions = new long[Slots.COUNT];
-            Arrays.fill(positions, offset);
+            Arrays.fill(positions, commit.offset());
             marks = counter.mark(List.of(), readable, positions, null);
         } else {
-            marks = counter.markOffset(topic, index, offset);
+            TakenBack back = TakenBack.in(commit.note()).orElse(null);
+            marks = counter.markOffset(topic, index, back == null ? commit.offset() : back.offset());
             if (marks.isEmpty()) {
                 return;
+            } else if (back != null) {
+                Bookmark firstKept = marks.get(0).from(back.position());
+                asCommitted.put(firstKept, marks.get(0));
+                marks = counter.mark(firstKept);
             }
             topics.add(topic);
         }

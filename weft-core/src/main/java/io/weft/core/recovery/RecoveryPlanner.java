@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.ArchiveRepair;
 import io.weft.core.archive.ArchiveSalvage;
+import io.weft.core.archive.KeptTopic;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.SurvivingCopies;
@@ -26,6 +27,7 @@ import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.LostCounts;
 import io.weft.core.shard.ShardState;
 import io.weft.core.topicindex.IndexSalvage;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
@@ -111,7 +113,7 @@ final class RecoveryPlanner {
 
     CompletableFuture<RecoveryPlan> plan() {
         return surviving.measure().thenCompose(measured -> {
-            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints, root.hasPins);
+            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints, root.hasPins, this::keptFrom);
             boolean hasCuts = !surviving.cuts().isEmpty();
             Supplier<CompletableFuture<Void>> walk = () -> epochs.mend(batches::firstOfBatchAt)
                     .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
@@ -131,6 +133,14 @@ final class RecoveryPlanner {
                                     : completedFuture(null)))
                     .thenApply(done -> describe(buckets));
         });
+    }
+
+    private long keptFrom(String topic) {
+        List<KeptTopic> kept = root.archive == null ? List.of() : root.archive.topics();
+        return kept.stream()
+                .filter(each -> each.name().equals(topic))
+                .mapToLong(KeptTopic::unbrokenFrom)
+                .reduce(ArchiveBounds.logStart(root.view), Math::min);
     }
 
     /** Gives the position below which no message is given up. */

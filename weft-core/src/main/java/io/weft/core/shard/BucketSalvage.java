@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,8 @@ public final class BucketSalvage {
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
 
-    /** {@code hasPins} says whether any transaction has batches. */
-    public BucketSalvage(SurvivingCopies surviving, ShardState<?> tenant, Checkpoints.Latest latest, boolean hasPins) {
+    /** {@code hasPins} says whether any transaction has batches, and {@code keptFrom} where a topic's messages begin, but for its floors. */
+    public BucketSalvage(SurvivingCopies surviving, ShardState<?> tenant, Checkpoints.Latest latest, boolean hasPins, ToLongFunction<String> keptFrom) {
         this.hasPins = hasPins;
         this.surviving = surviving;
         this.loop = surviving.cluster().loop();
@@ -86,7 +87,7 @@ public final class BucketSalvage {
         this.buckets = new BucketRange(0, Buckets.COUNT, tenant);
         this.prefetcher = new RowPrefetcher(buckets);
         this.latest = latest;
-        this.forgotten = new ForgottenCheckpoints(surviving, latest);
+        this.forgotten = new ForgottenCheckpoints(surviving, latest, keptFrom);
         Arrays.fill(countedEnds, Long.MAX_VALUE);
         Arrays.setAll(bases, bucket -> Checkpoint.before(bucket, 0, NOWHERE));
         for (Checkpoints.Run run : latest.runs()) {

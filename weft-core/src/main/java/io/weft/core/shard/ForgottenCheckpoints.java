@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class ForgottenCheckpoints {
     private final SurvivingCopies surviving;
     private final ClusterView view;
     private final Checkpoints.Latest latest;
+    private final ToLongFunction<String> keptFrom;
 
     /** Null before the root has a table of topics, when offsets are positions. */
     private @Nullable TopicFollower topics;
@@ -57,7 +59,8 @@ final class ForgottenCheckpoints {
 
     private record Found(Checkpoint checkpoint, Place place, long sharedEnd, ByteBuf payload) {}
 
-    ForgottenCheckpoints(SurvivingCopies surviving, Checkpoints.Latest latest) {
+    ForgottenCheckpoints(SurvivingCopies surviving, Checkpoints.Latest latest, ToLongFunction<String> keptFrom) {
+        this.keptFrom = keptFrom;
         this.surviving = surviving;
         this.view = surviving.cluster().view();
         this.latest = latest;
@@ -177,6 +180,11 @@ final class ForgottenCheckpoints {
                     .filter(topic -> topic.settings().outlivesLog())
                     .mapToLong(Topic::lowestFloor)
                     .reduce(ArchiveBounds.logStart(view), Math::min);
+        }
+
+        @Override
+        public long firstPosition(String name, int partition) {
+            return topic(name).mapToLong(topic -> topic.floor(partition)).reduce(keptFrom.applyAsLong(name), Math::max);
         }
 
         @Override

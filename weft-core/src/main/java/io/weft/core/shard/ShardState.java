@@ -85,6 +85,9 @@ public interface ShardState<S extends ShardState.State<S>> {
         /** No message of these topics, or with none of the log, is kept below this position. */
         long firstPosition(List<String> topics);
 
+        /** Where a partition's kept records begin. It has lost none from there on. */
+        long firstPosition(String topic, int partition);
+
         /** No record of a topic has a lower offset. */
         long firstOffset(String topic);
     }

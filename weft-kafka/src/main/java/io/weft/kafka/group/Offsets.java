@@ -196,42 +196,32 @@ public final class Offsets {
         int epoch = epochs.get().current();
         return KafkaCoordinator.read(store, caller, request.groupId())
                 .thenCompose(group ->
-                        renumbered(caller, group.map(GroupInfo::offsets).orElse(Map.of())))
+                        resolved(caller, group.map(GroupInfo::offsets).orElse(Map.of())))
                 .handle((offsets, thrown) -> thrown == null
                         ? answer(caller, request, offsets, epoch, Errors.NONE)
                         : answer(caller, request, Map.of(), epoch, fetchError(thrown)))
                 .thenCompose(response -> lowerToLatest(caller, response));
     }
 
-    /** A commit whose number a lost record has taken becomes the earliest offset, so that its group repeats records and skips none. */
-    private CompletableFuture<Map<String, Offset>> renumbered(Caller caller, Map<String, Offset> stored) {
+    /** Only a few commits need the index to say what they stand for. */
+    private CompletableFuture<Map<String, Offset>> resolved(Caller caller, Map<String, Offset> stored) {
         return topics.refresh().thenCompose(fresh -> {
             Rebased rebased = topics.rebased();
-            List<TopicPartition> outdated = stored(caller, stored).stream()
+            List<Query> queries = stored(caller, stored).stream()
                     .flatMap(topic ->
                             topic.partitionIndexes().stream().map(index -> new TopicPartition(topic.name(), index)))
-                    .filter(partition -> CommitStamps.isOutdated(stored.get(name(partition)), rebased)
+                    .filter(partition -> CommitStamps.needsExtent(stored.get(name(partition)), rebased)
                             && topics.check(caller.principal(), Right.READ, partition.topic(), partition.partition())
                                     == Errors.NONE)
-                    .toList();
-            List<Query> queries = outdated.stream()
                     .map(partition -> new Query(partition, null))
                     .toList();
             return extents.find(caller.principal(), queries).thenApply(found -> {
                 Map<String, Offset> offsets = new HashMap<>(stored);
                 offsets.replaceAll((name, offset) -> CommitStamps.withoutStamp(offset));
                 for (int i = 0; i < found.size(); i++) {
-                    PartitionExtent extent = found.get(i);
-                    String name = name(outdated.get(i));
-                    Offset old = Objects.requireNonNull(stored.get(name));
-                    long base = CommitStamps.baseOf(old, Objects.requireNonNull(rebased));
-                    if (extent.isSureOnlyAsEarlier(old.offset(), base)) {
-                        offsets.put(
-                                name,
-                                new Offset(
-                                        extent.earliest(),
-                                        CommitStamps.withoutStamp(old).note()));
-                    }
+                    String name = name(queries.get(i).partition());
+                    offsets.put(
+                            name, CommitStamps.resolve(Objects.requireNonNull(stored.get(name)), rebased, found.get(i)));
                 }
                 return offsets;
             });

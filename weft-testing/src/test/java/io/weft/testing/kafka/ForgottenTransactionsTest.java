@@ -6,6 +6,7 @@ import static io.weft.testing.kafka.ProducerDesk.OUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Lag;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
@@ -24,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The root goes back to an old log, and only later checkpoints are left. No commit outlives its transaction's messages. */
 class ForgottenTransactionsTest {
@@ -98,22 +99,61 @@ class ForgottenTransactionsTest {
         assertThat(List.of(offsetOf(quiet), offsetOf(IN))).containsExactly(20L, 8L);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md",
-            withExceptions = AssertionError.class)
-    void aCommitNeverGoesBackBelowTheEarliestOffset() {
-        publish(IN.topic(), ORDERS);
-        commit(IN, ORDERS.size());
-        publish("clicks", ORDERS);
-        trim();
-        publish(IN.topic(), ORDERS);
-        copyVoters();
-        commit(IN, 2L * ORDERS.size());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitNeverGoesBackBelowTheEarliestOffset(boolean isIdle) {
+        commitBelowTheLogsStart(ORDERS.size());
+        if (!isIdle) {
+            commit(IN, 2L * ORDERS.size());
+        }
 
         goBack();
 
         assertThat(offsetOf(IN)).isEqualTo(ORDERS.size());
+        assertThat(fetchAtCommit().records()).hasSameSizeAs(ORDERS);
+        assertThat(behind()).containsExactly(20L, 0L);
+    }
+
+    @Test
+    void aGroupThatHadLostRecordsBeforeIsStillTold() {
+        commitBelowTheLogsStart(8);
+
+        goBack();
+
+        assertThat(offsetOf(IN)).isEqualTo(8);
+        assertThat(fetchAtCommit().error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(behind()).containsExactly(20L, 12L);
+    }
+
+    @Test
+    void soIsOneThatLosesThemAfterTheRecovery() {
+        commitBelowTheLogsStart(ORDERS.size());
+        commit(IN, 2L * ORDERS.size());
+        goBack();
+
+        trim();
+
+        assertThat(fetchAtCommit().error()).isIn(Errors.OFFSET_OUT_OF_RANGE, Errors.CORRUPT_MESSAGE);
+    }
+
+    private void commitBelowTheLogsStart(long offset) {
+        publish(IN.topic(), ORDERS);
+        commit(IN, offset);
+        publish("clicks", ORDERS);
+        trim();
+        publish(IN.topic(), ORDERS);
+        copyVoters();
+        publish("clicks", ORDERS);
+    }
+
+    private SimFetching.Fetched fetchAtCommit() {
+        return desk.await(new SimFetching(cluster, 1).connect().fetch(Map.of(IN, offsetOf(IN)), 30_000, 100))
+                .get(0);
+    }
+
+    private List<Long> behind() {
+        Lag lag = desk.await(desk.weft.groups().lagsAsync(List.of(desk.await(desk.weft.groups().describeAsync(GROUP))), false)).get(GROUP);
+        return List.of(lag.messages(), lag.lost());
     }
 
     private void publish(String topic, List<String> texts) {
@@ -155,10 +195,7 @@ class ForgottenTransactionsTest {
     }
 
     private long offsetOf(TopicPartition partition) {
-        return desk.await(desk.weft.groups().describeAsync(GROUP))
-                .offsets()
-                .get(partition.topic() + "/" + partition.partition())
-                .offset();
+        return desk.await(new SimFetching(cluster, 1).committed(GROUP, partition));
     }
 
     private void copyVoters() {
