@@ -33,6 +33,7 @@ The first two rows asserted [the aborts that lost data](bugs/report-spring-skips
 | `KafkaFollower`, in the product simulation | Going on from below the earliest offset is no notice. "Out of range" needs a real loss, also after a renumbering. The new error is accepted only among renumbered records. It excused both faults | Stricter. The error is accepted just where the silent skip was. It needs no loss, so a needless stop there goes unseen |
 | `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing. So seed 5 no longer meets [a bug that is open](bugs/product-running-consumer-passes-forced-trim.md) | No second reader yet |
 | `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing | The simulation was wrong: a real listener stamps those commits. No check is lost |
+| `ForgottenTransactionsTest` | It asks a listener for the commit, as consumers do, where it read the stored number. That is now [a lower bound with a mark](bugs/fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md). The expected offsets are the same | Not yet read |
 
 ## Forced trims of kept topics
 

@@ -8,7 +8,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
-| [product-running-consumer-passes-forced-trim](product-running-consumer-passes-forced-trim.md) | After a recovery and a forced trim, a running Kafka consumer of a compacted topic passed a lost record untold |
 | [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` has emptied is still delivered to Weft's readers |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
@@ -37,7 +36,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
 | [held-batches-trickle-through-a-small-ring](held-batches-trickle-through-a-small-ring.md) | After an outage, held batches get through at one ringful a second |
-| [fixes-keep-recovery-sends-idle-kafka-group-out-of-range](fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md) | A recovery sets a transactional Kafka group back to offset 0, so its consumers skip every kept record |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
@@ -112,6 +110,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [tools-forced-trim-empties-archived-topic](tools-forced-trim-empties-archived-topic.md) | A forced trim deleted a kept topic's messages that the object store had |
 | [tools-forced-trim-hides-compacted-topic-from-kafka](tools-forced-trim-hides-compacted-topic-from-kafka.md) | A forced trim hid a topic that had lost nothing from new Kafka consumers |
 | [record-setting-undone-during-copy-doubles-messages](record-setting-undone-during-copy-doubles-messages.md) | A setting that was undone during a slow copy archived messages twice |
+| [fixes-keep-recovery-sends-idle-kafka-group-out-of-range](fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md) | A recovery set a transactional Kafka group back to offset 0, so its consumers skipped every kept record |
+| [product-running-consumer-passes-forced-trim](product-running-consumer-passes-forced-trim.md) | After a forced trim, a Kafka consumer of a compacted topic skipped a record that was kept |
 | [txn-commits-on-full-disks-stop-the-root](txn-commits-on-full-disks-stop-the-root.md) | Large commits on full disks stopped the root |
 | [txn-commit-acknowledged-on-one-copy](txn-commit-acknowledged-on-one-copy.md) | A commit was acknowledged although its messages had lost a copy |
 | [record-fenced-commit-is-unknown-at-once](record-fenced-commit-is-unknown-at-once.md) | A replaced worker's commit ended unknown at once |

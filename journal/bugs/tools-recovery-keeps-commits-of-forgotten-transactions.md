@@ -17,4 +17,4 @@ If that log has none, a slot stays only if it lies at or below the log's start, 
 
 **Cost.** The recovery reads the kept log's slices once more, if there is such a group. A checkpoint has these groups' names twice.
 
-**What remains.** A group is not taken back if 0.6 wrote that checkpoint. Nor is a slot that has no commit in the kept log and stands in the archive, below the brokers' disks. A Kafka group with no record at all in the kept log repeats its topics, or is out of range.
+**What remains.** A group is not taken back if 0.6 wrote that checkpoint. Nor is a slot that has no commit in the kept log and stands in the archive, below the brokers' disks. A Kafka group with no record at all in the kept log repeats what its topics keep.

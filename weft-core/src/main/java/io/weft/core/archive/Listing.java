@@ -55,8 +55,6 @@ public record Listing(
 
     /** For one topic: the position from which its files or the log have all that it keeps. Floors do not count. */
     public long keptFrom() {
-        return kept.stream()
-                .mapToLong(KeptTopic::unbrokenFrom)
-                .reduce(logStart, Math::min);
+        return kept.stream().mapToLong(KeptTopic::unbrokenFrom).reduce(logStart, Math::min);
     }
 }

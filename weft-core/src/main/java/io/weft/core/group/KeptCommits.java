@@ -115,8 +115,8 @@ final class KeptCommits implements ShardState.Rewind {
     private void onOffsets(String group, List<Offset> offsets) {
         Commits kept = byGroup.get(group);
         if (kept != null) {
-            offsets.forEach(offset -> kept.offsets.compute(
-                    offset.name(), (name, earlier) -> offset.offset() < 0 ? null : offset));
+            offsets.forEach(offset ->
+                    kept.offsets.compute(offset.name(), (name, earlier) -> offset.offset() < 0 ? null : offset));
         }
     }
 }

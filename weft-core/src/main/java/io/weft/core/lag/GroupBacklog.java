@@ -1,6 +1,5 @@
 package io.weft.core.lag;
 
-import java.util.HashMap;
 import static io.weft.protocol.group.GroupMessages.NO_POSITION;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.weft.protocol.lag.LagMessages.NamedCount;
 import io.weft.protocol.net.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,8 +90,8 @@ final class GroupBacklog {
 
     Lag lag() {
         List<NamedCount> counts = new ArrayList<>();
-        shares.forEach((share, marks) ->
-                counts.add(new NamedCount(share, sum(marks).unread())));
+        shares.forEach(
+                (share, marks) -> counts.add(new NamedCount(share, sum(marks).unread())));
         Backlog backlog = backlog();
         return new Lag(name, backlog.unread(), backlog.unreadIsExact(), counts);
     }
@@ -131,7 +131,11 @@ final class GroupBacklog {
 
     private Bookmark orEarlierCommit(Bookmark mark) {
         Bookmark commit = asCommitted.get(mark);
-        return commit != null && counter.sum(List.of(commit)).lost() > counter.sum(List.of(mark)).lost() ? commit : mark;
+        return commit != null
+                        && counter.sum(List.of(commit)).lost()
+                                > counter.sum(List.of(mark)).lost()
+                ? commit
+                : mark;
     }
 
     private void markPartition(String partition, Offset commit, ReadableTopics.@Nullable Found readable) {

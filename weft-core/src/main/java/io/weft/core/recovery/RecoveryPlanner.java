@@ -113,7 +113,8 @@ final class RecoveryPlanner {
 
     CompletableFuture<RecoveryPlan> plan() {
         return surviving.measure().thenCompose(measured -> {
-            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints, root.hasPins, this::keptFrom);
+            BucketSalvage buckets =
+                    new BucketSalvage(surviving, tenant, root.checkpoints, root.hasPins, this::keptFrom);
             boolean hasCuts = !surviving.cuts().isEmpty();
             Supplier<CompletableFuture<Void>> walk = () -> epochs.mend(batches::firstOfBatchAt)
                     .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));

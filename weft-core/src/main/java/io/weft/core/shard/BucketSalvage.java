@@ -79,7 +79,12 @@ public final class BucketSalvage {
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
 
     /** {@code hasPins} says whether any transaction has batches, and {@code keptFrom} where a topic's messages begin, but for its floors. */
-    public BucketSalvage(SurvivingCopies surviving, ShardState<?> tenant, Checkpoints.Latest latest, boolean hasPins, ToLongFunction<String> keptFrom) {
+    public BucketSalvage(
+            SurvivingCopies surviving,
+            ShardState<?> tenant,
+            Checkpoints.Latest latest,
+            boolean hasPins,
+            ToLongFunction<String> keptFrom) {
         this.hasPins = hasPins;
         this.surviving = surviving;
         this.loop = surviving.cluster().loop();

@@ -195,8 +195,8 @@ public final class Offsets {
         // Taken before the read, since a newer epoch would vouch for an offset of the history before it.
         int epoch = epochs.get().current();
         return KafkaCoordinator.read(store, caller, request.groupId())
-                .thenCompose(group ->
-                        resolved(caller, group.map(GroupInfo::offsets).orElse(Map.of())))
+                .thenCompose(
+                        group -> resolved(caller, group.map(GroupInfo::offsets).orElse(Map.of())))
                 .handle((offsets, thrown) -> thrown == null
                         ? answer(caller, request, offsets, epoch, Errors.NONE)
                         : answer(caller, request, Map.of(), epoch, fetchError(thrown)))
@@ -221,7 +221,8 @@ public final class Offsets {
                 for (int i = 0; i < found.size(); i++) {
                     String name = name(queries.get(i).partition());
                     offsets.put(
-                            name, CommitStamps.resolve(Objects.requireNonNull(stored.get(name)), rebased, found.get(i)));
+                            name,
+                            CommitStamps.resolve(Objects.requireNonNull(stored.get(name)), rebased, found.get(i)));
                 }
                 return offsets;
             });

@@ -129,6 +129,36 @@ class ForcedTrimOfKeptTopicsTest {
         assertThat(fetched.records()).isEmpty();
     }
 
+    /** Its records in the gap are in its own files alone, while the whole log's have exact counts of the compacted ones before. */
+    @Test
+    void aConsumerOfACompactedTopicGetsWhatOnlyItsOwnFilesHave() {
+        archiveHundred();
+        log.cluster.await(log.weft.admin().topics().create("table", 1, Map.of("compact", "true")));
+        log.publish("table", 10);
+        log.publish("table", 10);
+        log.world.run(ofSeconds(120));
+        log.awaitArchive("the log is copied", archive -> archive.end() == 120);
+        log.publish("table", 1);
+        int objects = log.world.objectStore().files().size();
+        log.weft.admin().forceTrim(121);
+        log.world.runUntil(
+                "the table is copied",
+                ofSeconds(5),
+                () -> log.world.objectStore().files().size() > objects);
+        log.world.objectStore().setUploadTime(ofSeconds(40));
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() == 121);
+
+        SimFetching.Fetched fetched = log.cluster
+                .await(new SimFetching(log.cluster, 1)
+                        .expectGaps()
+                        .connect()
+                        .fetch(Map.of(new TopicPartition("table", 0), 120L), 30_000, 100))
+                .get(0);
+
+        assertThat(log.cluster.status().start()).isLessThan(120);
+        assertThat(fetched.records()).extracting(SimFetching.Seen::position).containsExactly(120L);
+    }
+
     @ParameterizedTest
     @CsvSource({"compact, true", "retention.time, unlimited"})
     void aQuietTopicStaysWholeForNewKafkaConsumers(String setting, String value) {

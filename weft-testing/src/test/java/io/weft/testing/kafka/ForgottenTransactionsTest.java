@@ -22,10 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.common.protocol.Errors;
 
 /** The root goes back to an old log, and only later checkpoints are left. No commit outlives its transaction's messages. */
 class ForgottenTransactionsTest {
@@ -152,7 +152,10 @@ class ForgottenTransactionsTest {
     }
 
     private List<Long> behind() {
-        Lag lag = desk.await(desk.weft.groups().lagsAsync(List.of(desk.await(desk.weft.groups().describeAsync(GROUP))), false)).get(GROUP);
+        Lag lag = desk.await(desk.weft
+                        .groups()
+                        .lagsAsync(List.of(desk.await(desk.weft.groups().describeAsync(GROUP))), false))
+                .get(GROUP);
         return List.of(lag.messages(), lag.lost());
     }
 

@@ -44,14 +44,14 @@ final class PlaceSearch {
 
     CompletableFuture<Optional<Place>> run() {
         return bounds().thenCompose(bounds -> search(bounds)
-                .thenApply(found -> unlessPastGap(found, bounds))
                 .thenCompose(found -> sought.partition() >= 0
                                 && sought.from() < bounds.logStart()
                                 && isInBoth(bounds, bounds.logStart())
                                 && found.filter(place -> place.position() > bounds.logStart())
                                         .isPresent()
                         ? searchLogToo(found, bounds)
-                        : completedFuture(found)));
+                        : completedFuture(found))
+                .thenApply(found -> unlessPastGap(found, bounds)));
     }
 
     private CompletableFuture<Optional<Place>> search(Listing bounds) {
@@ -143,16 +143,27 @@ final class PlaceSearch {
         if (!sought.isBeyond(sought.edge())) {
             return completedFuture(Optional.empty());
         }
-        return new FileSearch<Opened>(
-                        sources.loop(),
-                        isInBoth(bounds, sought.from()) ? this::listLog : this::listAny,
-                        this::open,
-                        opened -> sought.isBeyond(ofSought(opened.page.after())))
-                .between(sought.from(), sought.edge().lastEnd())
+        long from = sought.from();
+        long to = sought.edge().lastEnd();
+        // From a forced trim's gap on, the topic's own files may have what the whole log's lack.
+        long logTo = isInBoth(bounds, from) ? Math.max(from, Math.min(to, bounds.firstGapAfter(from))) : from;
+        return findFile(this::listLog, from, logTo)
+                .thenCompose(found -> found.isEmpty() ? findFile(this::listAny, logTo, to) : completedFuture(found))
                 .thenCompose(found -> found.isEmpty()
                                 || sought.isBeyond(ofSought(found.get().page.before()))
                         ? checkNotOvertaken().thenApply(checked -> found)
                         : completedFuture(found));
+    }
+
+    private CompletableFuture<Optional<Opened>> findFile(FileSearch.Lister files, long from, long to) {
+        return from >= to
+                ? completedFuture(Optional.empty())
+                : new FileSearch<Opened>(
+                                sources.loop(),
+                                files,
+                                this::open,
+                                opened -> sought.isBeyond(ofSought(opened.page.after())))
+                        .between(from, to);
     }
 
     private CompletableFuture<Listing> listAny(long from, int most) {
