@@ -179,7 +179,7 @@ public final class Store {
                 new Thinner(host, loop, copies, manager, scrubber, checker, epochs, managerDisk)::onWasteful);
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));
         copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange, onSuspect);
-        Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk, bulkDisk);
+        Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk);
         Routes routes = SegmentReceiver.beside(
                         new AppendLane(host, cluster, copies, Use.SYSTEM, "store-system"),
                         host,

@@ -9,14 +9,15 @@ import io.weft.core.view.Member;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -29,7 +30,7 @@ final class CopyOrders {
     /** Copying yields to appends, so on a busy broker it may get only this many bytes a second. */
     private static final long YIELDING_RATE = 4 << 20;
 
-    final List<Order> underWay = new ArrayList<>();
+    final Set<Order> underWay = new LinkedHashSet<>();
 
     private final Loop loop;
     private final Function<Member, Session> stores;
@@ -73,7 +74,8 @@ final class CopyOrders {
         }
     }
 
-    void send(Order order, Runnable onDone) {
+    /** {@code queuedBytes} are those of this order and of those before it. {@code onEnd} gets the failure, or null. */
+    void send(Order order, long queuedBytes, Consumer<@Nullable Failure> onEnd) {
         Member target = order.target;
         Closed segment = order.segment;
         underWay.add(order);
@@ -82,10 +84,10 @@ final class CopyOrders {
                 .call(
                         new StoreMessages.Repair(
                                 segment.id(), segment.kind(), segment.length(), segment.mark(), order.replaces),
-                        SLACK_NS + 4_000_000_000L * segment.length() / bytesPerSecond,
+                        SLACK_NS + (long) (4e9 * queuedBytes / bytesPerSecond),
                         done -> {
                             underWay.remove(order);
-                            onDone.run();
+                            onEnd.accept(null);
                         },
                         failure -> {
                             underWay.remove(order);
@@ -101,6 +103,7 @@ final class CopyOrders {
                                 long restNs = Math.max(REST_NS, (refusing.size() + 1) * Repairs.PLAN_NS);
                                 loop.schedule(restNs, () -> resting.remove(target));
                             }
+                            onEnd.accept(failure);
                         });
     }
 }

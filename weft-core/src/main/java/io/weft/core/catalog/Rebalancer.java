@@ -6,7 +6,6 @@ import io.weft.core.catalog.FreeSpace.Room;
 import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
-import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.FullestBrokers;
 import io.weft.core.view.FullestBrokers.DeclareFullest;
@@ -63,7 +62,7 @@ final class Rebalancer {
         final boolean diskBound;
         final long slackBytes;
 
-        final RepairLoad moves = new RepairLoad();
+        final MoveLoad moves = new MoveLoad();
         final List<Holders> groups = new ArrayList<>();
         long roomBytes;
 
@@ -238,7 +237,8 @@ final class Rebalancer {
                 moving.add(segment.id());
                 source.onMove(-bytes);
                 target.onMove(bytes);
-                orders.send(new Order(target.member, group, segment, source.member.id()), () -> {});
+                orders.send(
+                        new Order(target.member, group, segment, source.member.id()), segment.length(), failure -> {});
             }
         }
     }

@@ -3,33 +3,33 @@ package io.weft.core.catalog;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.CopyOrders.Order;
+import io.weft.core.catalog.RepairTargets.Need;
 import io.weft.core.context.Absences;
 import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.context.SettingsInForce;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.BrokerRoom;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
-import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -40,20 +40,18 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's work of getting every closed segment back to enough copies on brokers that are staying.
  *
- * <p>It only gives orders: the broker that makes a copy reports it to the catalog itself. A broker has one order at a
- * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Once repair has
- * gone on for a while, each may have as many as a {@link RepairLoad} takes. Segments with the fewest copies go first. Planning looks at groups, never at segments.
+ * <p>It only gives orders: the broker that makes a copy paces itself, and reports the copy to the catalog. The leader keeps the {@link RepairQueues}
+ * filled. Segments with the fewest copies go first. Among equals, each group of holders has orders in proportion to what it has left, so
+ * all holders send until the end. Planning looks at groups, and at no more segments than it has ordered.
  *
  * <p>Epochs and beats wait while it plans, so it does only so much in a tick. A round through the groups in need may take several.
  */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
     static final long PLAN_NS = 200_000_000;
-    /** A group's copies go to this many brokers. More would spread the load further, and make more groups. */
-    private static final int TARGETS_FOR_A_GROUP = 8;
 
-    /** A short repair disturbs publishers least with one order at a time. A long one must end. */
-    private static final long PATIENCE_NS = 10_000_000_000L;
+    /** A broker that has returned begins to take its copies back within this time. */
+    private static final long SETTLE_NS = 5_000_000_000L;
 
     /** How often a tick may look at a broker or a group. The search for one copy's target looks at every broker. */
     private static final int LOOKS_IN_A_TICK = 1 << 15;
@@ -62,19 +60,24 @@ final class Repairs {
     private final RootState root;
     private final ClosedSegments closed;
     private final Copies copies;
-    private final Retention retention;
     private final Sessions sessions;
     private final SettingsInForce.Follower settings;
     /** A member is away while it drains or its copies do not count. */
     private final Absences absences = new Absences();
 
     private final CopyOrders orders;
+    private final RepairQueues queues;
+    private final RepairTargets targets;
+    private final OncePerTurn planning;
+    private final Map<Holders, Need> needs = new HashMap<>();
 
     /** The segments that commits wait for. They go before all others, and do not wait for a holder to come back. */
     private final Supplier<long[]> awaited;
 
-    /** Those that have not had their turn in this round. */
-    private final ArrayDeque<Need> round = new ArrayDeque<>();
+    /** A group stays in the round for as long as its turns give orders. */
+    private final PriorityQueue<Turn> round = new PriorityQueue<>(Comparator.comparingInt(Turn::copies)
+            .thenComparingLong(Turn::spread)
+            .thenComparingDouble(Turn::orderedShare));
 
     /** Those of this round that have fewer copies than others in it. */
     private final ArrayDeque<Need> urgent = new ArrayDeque<>();
@@ -83,9 +86,6 @@ final class Repairs {
     private Object standing = new Object();
     private Map<Integer, Member> members = Map.of();
     private long delayNs;
-    /** When there was last no order to give or wait for. */
-    private long idleNs;
-
     private long takenBack;
     private long settledNs;
     private boolean lossReported;
@@ -94,8 +94,7 @@ final class Repairs {
     private record Standing(
             Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying, boolean twoRacks, int faults) {}
 
-    /** A group that lacks a copy, and those of its holders that will do. */
-    private record Need(Holders group, List<Member> staying) {}
+    private record Turn(Need need, int copies, long spread, double orderedShare) {}
 
     Repairs(
             Leadership leadership,
@@ -110,14 +109,15 @@ final class Repairs {
         this.root = root;
         this.closed = closed;
         this.copies = copies;
-        this.retention = retention;
-        this.idleNs = leadership.loop().nowNs();
-        this.settledNs = idleNs;
+        this.settledNs = leadership.loop().nowNs();
         this.takenBack = copies.takenBack();
         this.sessions = new Sessions(leadership.loop(), new Routes());
         this.settings =
                 new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
         this.orders = new CopyOrders(leadership.loop(), settings, this::storeOf);
+        this.queues = new RepairQueues(leadership.loop(), orders);
+        this.targets = new RepairTargets(closed, copies, retention, orders, queues, () -> looksLeft -= members.size());
+        this.planning = new OncePerTurn(leadership.loop(), this::plan);
     }
 
     void start(Supplier<String> lossMessage, Runnable afterPlan) {
@@ -201,9 +201,10 @@ final class Repairs {
             if (!now.equals(standing)) {
                 standing = now;
                 round.clear();
+                needs.clear();
             }
             takenBack = copies.takenBack();
-            settledNs = leadership.loop().nowNs() + PATIENCE_NS / 2;
+            settledNs = leadership.loop().nowNs() + SETTLE_NS;
         }
     }
 
@@ -212,31 +213,61 @@ final class Repairs {
             return;
         }
         followStanding();
-        boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
+        queues.follow(members, root.view().hasFormat(7));
         if (round.isEmpty()) {
             beginRound();
         } else {
             repeatUrgent();
         }
         int turns = round.size();
-        give(several);
+        giveAwaited();
+        while (looksLeft > 0 && !round.isEmpty()) {
+            Need need = round.remove().need;
+            if (giveOne(need)) {
+                round.add(turnOf(need));
+            }
+        }
         looksLeft -= members.size() + turns;
-        idleNs = isIdle() ? leadership.loop().nowNs() : idleNs;
     }
 
     private void beginRound() {
-        round.addAll(needs());
+        needs.keySet().removeIf(group -> group.size() == 0);
+        List<Need> found = new ArrayList<>();
+        for (Holders group : closed.groups()) {
+            Need need = group.wholeUnder == standing ? null : needs.computeIfAbsent(group, this::needOf);
+            if (need != null) {
+                found.add(need);
+                round.add(turnOf(need));
+            }
+        }
+        int most = found.stream().mapToInt(need -> need.staying.size()).max().orElse(0);
         urgent.clear();
-        round.stream()
-                .takeWhile(need -> need.staying.size() < round.getLast().staying.size())
-                .forEach(urgent::add);
+        found.stream().filter(need -> need.staying.size() < most).forEach(urgent::add);
     }
 
-    /** A turn gives one order, so last copies must not wait for a long round to come back. The others keep half of the tick. */
+    private @Nullable Need needOf(Holders group) {
+        List<Member> staying = group.nodes
+                .intStream()
+                .mapToObj(members::get)
+                .filter(this::isStaying)
+                .toList();
+        if (isWanting(staying)) {
+            return new Need(group, staying);
+        }
+        group.wholeUnder = standing;
+        return null;
+    }
+
+    private Turn turnOf(Need need) {
+        double orderedShare = (double) queues.ordersOf(need.group) / Math.max(1, need.group.size());
+        return new Turn(need, need.staying.size(), copies.placement().spread(need.staying), orderedShare);
+    }
+
+    /** Last copies must not wait for a long round to come back. The others keep half of the tick, unless these use it to give orders. */
     private void repeatUrgent() {
         urgent.removeIf(need -> need.group.size() == 0);
         for (long left = Math.min(urgent.size(), looksLeft / members.size() / 2); left > 0; left--) {
-            round.addFirst(urgent.element());
+            round.add(turnOf(urgent.element()));
             urgent.add(urgent.remove());
         }
     }
@@ -245,111 +276,46 @@ final class Repairs {
         return orders.underWay.isEmpty() && round.isEmpty();
     }
 
-    private List<Need> needs() {
-        List<Need> needs = new ArrayList<>();
-        for (Holders group : closed.groups()) {
-            if (group.wholeUnder == standing) {
-                continue;
-            }
-            List<Member> staying = group.nodes
-                    .intStream()
-                    .mapToObj(members::get)
-                    .filter(this::isStaying)
-                    .toList();
-            if (isWanting(staying)) {
-                needs.add(new Need(group, staying));
-            } else {
-                group.wholeUnder = standing;
-            }
-        }
-        needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
-                .thenComparingLong(need -> copies.placement().spread(need.staying)));
-        return needs;
-    }
-
-    /** Gives each group one more order, where it and a broker have room. */
-    private void give(boolean several) {
-        Map<Member, RepairLoad> ofTargets = new HashMap<>();
-        Map<Holders, RepairLoad> ofGroups = new HashMap<>();
-        Set<Long> segments = new HashSet<>();
-        Consumer<Order> count = order -> {
-            ofTargets
-                    .computeIfAbsent(order.target(), key -> new RepairLoad())
-                    .add(order.segment().length());
-            if (order.target().equals(members.get(order.target().id()))) {
-                ofGroups.computeIfAbsent(order.group(), key -> new RepairLoad())
-                        .add(order.segment().length());
-                segments.add(order.segment().id());
-            }
-        };
-        orders.underWay.forEach(count);
+    private void giveAwaited() {
         for (long id : awaited.get()) {
             Holders group = closed.groupOf(id);
-            if (group == null || looksLeft <= 0 || segments.contains(id)) {
-                continue;
-            }
-            looksLeft -= members.size();
-            Closed segment = closed.get(id);
-            Member target = target(new Need(group, copies.counting(group.nodes)), segment);
-            if (target != null
-                    && ofTargets.getOrDefault(target, new RepairLoad()).hasRoomFor(segment.length())) {
-                Order order = new Order(target, group, segment, 0);
-                count.accept(order);
-                orders.send(order, this::plan);
-            }
-        }
-        while (looksLeft > 0 && !round.isEmpty()) {
-            Need need = round.remove();
-            if (need.group.size() == 0 || (!several && ofGroups.containsKey(need.group))) {
-                continue;
-            }
-            // At random, so that a segment that cannot be copied now does not hold up the others.
-            int index = leadership.loop().random().nextInt(need.group.size());
-            Closed segment = closed.get(need.group.segment(index));
-            Predicate<@Nullable RepairLoad> hasRoom =
-                    load -> load == null || (several && load.hasRoomFor(segment.length()));
-            if (segments.contains(segment.id()) || !hasRoom.test(ofGroups.get(need.group))) {
-                continue;
-            }
-            looksLeft -= members.size();
-            Member target = target(need, segment);
-            if (target != null && hasRoom.test(ofTargets.get(target))) {
-                Order order = new Order(target, need.group, segment, 0);
-                count.accept(order);
-                orders.send(order, this::plan);
+            if (group != null && looksLeft > 0 && !queues.isOrdered(id)) {
+                give(new Need(group, copies.counting(group.nodes)), closed.get(id));
             }
         }
     }
 
-    /** A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort. */
-    private @Nullable Member target(Need need, Closed segment) {
-        int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
-                + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
-        Predicate<Member> usable = member -> copies.counts(member.id()) && !orders.isResting(member);
-        Member any = copies.placement().next(need.staying, from, usable);
-        if (any == null || isWithin(1, any, segment)) {
-            return any;
+    /** A group that cannot be copied has one order at a time, or it would fill the queues. */
+    private boolean giveOne(Need need) {
+        int size = need.group.size();
+        if (queues.ordersOf(need.group) >= (need.isFailing ? Math.min(1, size) : size)) {
+            return false;
         }
-        Predicate<Member> asGood =
-                usable.and(member -> adds(need, member, any, Member::machine) && adds(need, member, any, Member::rack));
-        Member within = copies.placement().next(need.staying, from, asGood.and(member -> isWithin(1, member, segment)));
-        if (within == null) {
-            within = copies.placement().next(need.staying, from, asGood.and(member -> isWithin(2, member, segment)));
+        // At random, so that a segment that cannot be copied now does not hold up the others.
+        int first = leadership.loop().random().nextInt(size);
+        for (int i = 0; i < size; i++, looksLeft--) {
+            long id = need.group.segment((first + i) % size);
+            if (!queues.isOrdered(id)) {
+                return give(need, closed.get(id));
+            }
         }
-        return within == null ? any : within;
+        return false;
     }
 
-    /** Whether a broker adds a machine or a rack to a group, if its rival does. */
-    private static boolean adds(Need need, Member member, Member rival, Function<Member, String> place) {
-        List<String> taken = need.staying.stream().map(place).toList();
-        return !taken.contains(place.apply(member)) || taken.contains(place.apply(rival));
-    }
-
-    private boolean isWithin(int limits, Member member, Closed segment) {
-        long bytes = closed.batchBytesOn(member.id())
-                + closed.uncountedBytesOn(member.id())
-                + closed.keptBytes(segment.id());
-        return segment.kind() != Kind.BATCHES || bytes / limits <= retention.limitOf(member.id());
+    private boolean give(Need need, Closed segment) {
+        looksLeft -= RepairTargets.FOR_A_GROUP;
+        Member target = targets.choose(need, segment);
+        if (target != null) {
+            queues.send(new Order(target, need.group, segment, 0), failure -> {
+                if (failure == null) {
+                    need.isFailing = false;
+                    planning.request();
+                } else {
+                    need.isFailing |= failure.code() != Failure.Code.TRIMMED && !BrokerRoom.isFullOrFailed(failure);
+                }
+            });
+        }
+        return target != null;
     }
 
     /** Racks beyond the rule can wait until no holder is restarting. */

@@ -9,27 +9,35 @@ import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Host;
 import io.weft.core.replica.AppendLane;
-import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
 import io.weft.core.store.SegmentStore.Use;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.RequestWindow;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.segment.SegmentStreams;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
-import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out repair orders on a broker, in steps that the node's {@link BackgroundBudget} sizes and paces. Small segments
- * may be copied side by side, as far as {@link RepairLoad} allows.
+ * Carries out repair orders on a broker. They all run at once, and their bytes come through {@link SegmentStreams} in the order of the orders,
+ * at the pace of the node's {@link BackgroundBudget}. So the link stays busy while copies are begun, synced and reported.
  *
  * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
  * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
@@ -38,9 +46,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Repairer {
     private static final int MOST_REPORTS = 3;
-    private static final int LEAST_STEP_BYTES = 64 << 10;
-    private static final int MOST_STEP_BYTES = 2 << 20;
-    private static final long SLOWEST_LINK_BYTES_PER_S = 256 << 10;
+    private static final int DISK_LOOPS = 4;
+    private static final long MOST_WINDOW_BYTES = 128 << 20;
+
+    /** So that no large flush gets in the way of appends. */
+    private static final int MOST_SYNCED_BYTES = 8 << 20;
 
     private final Cluster cluster;
     private final Loop loop;
@@ -48,17 +58,28 @@ public final class Repairer {
     private final CopyManager manager;
     private final CopyChecker checker;
     private final DiskLoops managerDisk;
-    private final DiskLoops bulkDisk;
+    private final DiskLoops copyDisks;
     private final Fetcher fetcher;
     private final BackgroundBudget budget;
+    private final MemoryShare memory;
     private final long bytesPerSecond;
     private final Counter repairedBytes;
     private final Counter movedBytes;
-    private final RepairLoad repairs = new RepairLoad();
-    private final RepairLoad moves = new RepairLoad();
-    private long repairsOrdered;
-    /** When {@code repair.rate} allows the next step, of whichever order. */
+    private final Map<Long, Task> tasks = new LinkedHashMap<>();
+    private final Map<Supply, SegmentStreams> streams = new HashMap<>();
+
+    /** When {@code repair.rate} allows the next request, of whichever order. */
     private long dueNs;
+
+    private record Supply(Fetcher source, Work work) {}
+
+    /** Records that have been checked, and wait for the disk. */
+    private record Run(int offset, ByteBuf records, Runnable onStored) {
+        void end() {
+            records.release();
+            onStored.run();
+        }
+    }
 
     public Repairer(
             Host host,
@@ -66,17 +87,17 @@ public final class Repairer {
             SegmentStore store,
             CopyManager manager,
             CopyChecker checker,
-            DiskLoops managerDisk,
-            DiskLoops bulkDisk) {
+            DiskLoops managerDisk) {
         this.cluster = cluster;
         this.loop = cluster.loop();
         this.store = store;
         this.manager = manager;
         this.checker = checker;
         this.managerDisk = managerDisk;
-        this.bulkDisk = bulkDisk;
-        this.fetcher = new Fetcher(loop, cluster::askRoot).unpaced();
+        this.copyDisks = new DiskLoops(host, loop, "store-copy", DISK_LOOPS);
+        this.fetcher = new Fetcher(loop, cluster::askRoot).unpaced().spread();
         this.budget = host.background();
+        this.memory = host.memory().share(MemoryUse.DISK_READS);
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
         this.dueNs = loop.nowNs();
         this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");
@@ -99,70 +120,98 @@ public final class Repairer {
                 reply);
     }
 
+    /** An order that is under way, perhaps from an earlier leader, is answered when that ends. */
     private void begin(StoreMessages.Repair order, boolean isClosed, Fetcher source, Reply<Done> reply) {
-        repairsOrdered += order.replaces() == 0 ? 1 : 0;
-        RepairLoad load = order.replaces() == 0 ? repairs : moves;
-        if (!load.hasRoomFor(order.length()) || !manager.claim(order.segment())) {
-            reply.fail(Failure.Code.UNAVAILABLE, "the node is busy with another copy");
-            return;
+        Supply supply = new Supply(source, order.replaces() == 0 ? Work.REPAIR : Work.REBALANCE);
+        if (supply.work == Work.REPAIR) {
+            List.copyOf(tasks.values()).forEach(Task::giveWay);
         }
-        load.add(order.length());
-        new Task(order, isClosed, source, load, reply).start();
+        Task same = tasks.get(order.segment());
+        if (same != null && same.order.equals(order) && same.isClosed == isClosed && same.supply.equals(supply)) {
+            same.replies.add(reply);
+        } else if (tasks.size() >= 2 * StoreMessages.MOST_REPAIRS || !manager.claim(order.segment())) {
+            reply.fail(Failure.Code.UNAVAILABLE, "the node is busy with another copy");
+        } else {
+            Task task = new Task(order, isClosed, supply);
+            task.replies.add(reply);
+            tasks.put(order.segment(), task);
+            task.start();
+        }
     }
 
-    /** One order. */
-    private final class Task {
-        private final Closed segment;
-        private final Reply<Done> reply;
-        private final Use use;
-        private final Fetcher source;
-        private final boolean isClosed;
-        private final int replaces;
+    private SegmentStreams newStreams(Supply supply) {
+        RequestWindow window = new RequestWindow(memory, Math.min(MOST_WINDOW_BYTES, bytesPerSecond));
+        return new SegmentStreams(loop, supply.source, window, new Pace(supply.work), Times.LONG_CALL_NS);
+    }
+
+    private final class Pace implements SegmentStreams.Pace {
         private final Work work;
-        private final RepairLoad load;
-        private final long repairsBefore = repairsOrdered;
+
+        Pace(Work work) {
+            this.work = work;
+        }
+
+        @Override
+        public long waitNs(long nowNs) {
+            return Math.max(dueNs - nowNs, budget.waitNs(work, nowNs));
+        }
+
+        @Override
+        public void spend(int bytes, long nowNs) {
+            budget.spend(work, bytes, nowNs);
+            // A timer that was a little late is made up for.
+            dueNs = Math.max(dueNs, nowNs - Times.FAST_POLL_NS) + bytes * 1_000_000_000L / bytesPerSecond;
+        }
+    }
+
+    /** One order. It has one job on a disk loop at a time, and fails only once that has ended. */
+    private final class Task implements SegmentStreams.Sink {
+        private final StoreMessages.Repair order;
+        private final Closed segment;
+        private final boolean isClosed;
+        private final Supply supply;
+        private final List<Reply<Done>> replies = new ArrayList<>();
+        private final ArrayDeque<Run> unwritten = new ArrayDeque<>();
+
         /** The new copy, until it is being finished. */
         private SegmentStore.@Nullable Import making;
 
-        private Loop.@Nullable Timer timeout;
-
-        /** How long the last step took to write and sync. */
-        private long syncNs;
-
-        private boolean readsOldCopy;
+        private SegmentStreams.@Nullable Stream stream;
+        private @Nullable Failure failure;
+        private int written;
+        private boolean isOnDisk;
         private boolean whole;
         private int reports;
 
-        Task(StoreMessages.Repair order, boolean isClosed, Fetcher source, RepairLoad load, Reply<Done> reply) {
-            this.isClosed = isClosed;
-            this.readsOldCopy = !isClosed;
-            this.source = source;
+        Task(StoreMessages.Repair order, boolean isClosed, Supply supply) {
+            this.order = order;
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
-            this.replaces = order.replaces();
-            this.work = replaces == 0 ? Work.REPAIR : Work.REBALANCE;
-            this.load = load;
-            this.reply = reply;
-            this.use = segment.kind() == Kind.BATCHES || segment.kind() == Kind.ARCHIVE ? Use.REPAIR : Use.SYSTEM;
+            this.isClosed = isClosed;
+            this.supply = supply;
         }
 
         /** It passes through the keeper's disk loop first, behind any deletion that was decided before the claim. */
         void start() {
+            long neededBytes = tasks.values().stream()
+                            .mapToLong(task -> task.segment.length() - task.written)
+                            .sum()
+                    + (supply.work == Work.REPAIR ? manager.listed().batchBytes() / RepairHeadroom.SHARE : 0);
             onDisk(
                     managerDisk,
                     Done::new,
-                    done -> onDisk(bulkDisk, () -> checker.isIntact(segment), intact -> {
+                    done -> onDisk(copyDisks, () -> checker.isIntact(segment), intact -> {
                         if (intact) {
-                            onDisk(managerDisk, this::adopt, kept -> report());
+                            install(this::adopt);
                         } else {
-                            long heldBytes =
-                                    work == Work.REPAIR ? manager.listed().batchBytes() : 0;
-                            long comingBytes = load.bytes();
-                            onDisk(bulkDisk, () -> create(heldBytes, comingBytes), copy -> {
-                                making = copy;
-                                fetch(copy, 0);
-                            });
+                            onDisk(copyDisks, () -> create(neededBytes), created -> advance());
                         }
                     }));
+        }
+
+        void giveWay() {
+            if (supply.work == Work.REBALANCE && written < segment.length()) {
+                onFailure(new Failure(Failure.Code.UNAVAILABLE, "a repair comes first"));
+            }
         }
 
         /** A late order must not shorten a copy that has been confirmed to be longer. */
@@ -171,100 +220,91 @@ public final class Repairer {
         }
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
-        private SegmentStore.Import create(long heldBytes, long comingBytes) throws IOException {
-            if (!store.has(segment.id()) && !store.hasSpare(comingBytes + heldBytes / RepairHeadroom.SHARE)) {
+        private Done create(long neededBytes) throws IOException {
+            if (!store.has(segment.id()) && !store.hasSpare(neededBytes)) {
                 throw new SegmentStore.FullException();
             }
-            return store.beginImport(segment.id(), use);
+            boolean isBulk = segment.kind() == Kind.BATCHES || segment.kind() == Kind.ARCHIVE;
+            making = store.beginImport(segment.id(), isBulk ? Use.REPAIR : Use.SYSTEM);
+            return new Done();
         }
 
-        private void fetch(SegmentStore.Import copy, int offset) {
-            if (offset == segment.length()) {
+        private void advance() {
+            SegmentStore.Import copy = making;
+            if (isOnDisk || copy == null) {
+                return;
+            }
+            if (!unwritten.isEmpty()) {
+                write(copy);
+            } else if (written == segment.length()) {
                 making = null;
-                onDisk(managerDisk, () -> install(copy), installed -> report());
-                return;
-            }
-            if (work == Work.REBALANCE && repairsOrdered != repairsBefore) {
-                fail(new Failure(Failure.Code.UNAVAILABLE, "a repair comes first"));
-                return;
-            }
-            long waitNs = budget.waitNs(work, loop.nowNs());
-            if (waitNs > 0) {
-                loop.schedule(waitNs, () -> fetch(copy, offset));
-                return;
-            }
-            long askedNs = loop.nowNs();
-            if (readsOldCopy) {
-                onDisk(bulkDisk, () -> checker.readIntact(segment, offset), records -> {
-                    readsOldCopy = records.isReadable();
-                    if (readsOldCopy) {
-                        write(copy, offset, records, askedNs);
-                    } else {
-                        records.release();
-                        fetch(copy, offset);
-                    }
+                install(() -> {
+                    copy.finish(segment.length());
+                    return new Done();
                 });
-                return;
+            } else if (stream == null && isClosed) {
+                fetch();
+            } else if (stream == null) {
+                readOldCopy();
             }
-            Fetcher.Fetch fetch = source.fetchSome(
-                    segment.id(),
-                    offset,
-                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(work, syncNs), MOST_STEP_BYTES)),
-                    segment.length(),
-                    records -> {
-                        stopWaiting();
-                        write(copy, offset, records.retain(), askedNs);
-                    },
-                    failure -> {
-                        stopWaiting();
-                        fail(failure);
-                    });
-            await(fetch, offset, loop.nowNs());
         }
 
-        /** A record comes whole or not at all, so a large one gets the time that it takes on a slow link. */
-        private void await(Fetcher.Fetch fetch, int offset, long sinceNs) {
-            timeout = loop.schedule(Times.LONG_CALL_NS, () -> {
-                if (loop.nowNs() - sinceNs < fetch.awaitedBytes() * 1_000_000_000L / SLOWEST_LINK_BYTES_PER_S) {
-                    await(fetch, offset, sinceNs);
+        private void fetch() {
+            stream = streams.computeIfAbsent(supply, Repairer.this::newStreams)
+                    .open(segment.id(), written, segment.length(), this);
+        }
+
+        private void readOldCopy() {
+            Pace pace = new Pace(supply.work);
+            long waitNs = pace.waitNs(loop.nowNs());
+            if (waitNs > 0) {
+                loop.schedule(waitNs, this::advance);
+                return;
+            }
+            onDisk(copyDisks, () -> checker.readIntact(segment, written), records -> {
+                if (records.isReadable()) {
+                    pace.spend(records.readableBytes(), loop.nowNs());
+                    onRecords(written, records, () -> {});
                 } else {
-                    fetch.cancel();
-                    fail(new Failure(Failure.Code.UNAVAILABLE, "no replica has sent good bytes for offset " + offset));
+                    records.release();
+                    fetch();
                 }
             });
         }
 
-        private void stopWaiting() {
-            Objects.requireNonNull(timeout).cancel();
+        @Override
+        public void onRecords(int offset, ByteBuf records, Runnable onStored) {
+            (supply.work == Work.REPAIR ? repairedBytes : movedBytes).increment(records.readableBytes());
+            unwritten.add(new Run(offset, records, onStored));
+            advance();
         }
 
-        /** Each step is synced, so that no large flush gets in the way of appends. */
-        private void write(SegmentStore.Import copy, int offset, ByteBuf records, long askedNs) {
-            int end = offset + records.readableBytes();
-            budget.spend(work, records.readableBytes(), loop.nowNs());
-            dueNs = Math.max(dueNs, askedNs) + records.readableBytes() * 1_000_000_000L / bytesPerSecond;
-            long sinceNs = loop.nowNs();
-            (work == Work.REPAIR ? repairedBytes : movedBytes).increment(records.readableBytes());
+        /** What comes during one sync is written and synced together. */
+        private void write(SegmentStore.Import copy) {
+            List<Run> runs = unwritten.stream()
+                    .takeWhile(run -> run.offset - written < MOST_SYNCED_BYTES)
+                    .toList();
+            int bytes =
+                    runs.stream().mapToInt(run -> run.records.readableBytes()).sum();
             onDisk(
-                    bulkDisk,
+                    copyDisks,
                     () -> {
-                        try {
-                            copy.write(offset, records);
-                        } finally {
-                            records.release();
+                        for (Run run : runs) {
+                            copy.write(run.offset, run.records);
                         }
                         copy.sync();
                         return new Done();
                     },
                     done -> {
-                        syncNs = loop.nowNs() - sinceNs;
-                        loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
+                        written += bytes;
+                        runs.forEach(run -> unwritten.remove().end());
+                        advance();
                     });
         }
 
-        private Done install(SegmentStore.Import copy) throws IOException {
-            copy.finish(segment.length());
-            return new Done();
+        private void install(DiskLoops.Work<Done> work) {
+            written = segment.length();
+            onDisk(managerDisk, work, installed -> report());
         }
 
         /** It may be lost, or overtaken by another report of this node. Were it left at that, the copy would be made twice, and later pass for an original. */
@@ -275,50 +315,70 @@ public final class Repairer {
                     store.onBatches(segment.id(), loop.nowNs());
                 }
                 manager.unclosed().onRebuilt(segment.id(), segment.length());
-                end();
-                reply.send(new Done());
+                end(reply -> reply.send(new Done()));
                 return;
             }
             long incarnation = cluster.self().incarnation();
             cluster.askRoot(
-                    new CopyMade(manager.nextTurn(), segment.id(), replaces),
-                    done -> {
-                        end();
-                        reply.send(done);
-                    },
-                    failure -> {
-                        if ((failure.isPassing() || failure.code() == Failure.Code.FENCED)
+                    new CopyMade(manager.nextTurn(), segment.id(), order.replaces()),
+                    done -> end(reply -> reply.send(done)),
+                    cause -> {
+                        if ((cause.isPassing() || cause.code() == Failure.Code.FENCED)
                                 && cluster.self().incarnation() == incarnation
                                 && ++reports < MOST_REPORTS) {
                             report();
                         } else {
-                            fail(failure);
+                            onFailure(cause);
                         }
                     });
         }
 
-        private void fail(Failure failure) {
+        @Override
+        public void onFailure(Failure cause) {
+            failure = cause;
+            if (stream != null) {
+                stream.close();
+            }
+            if (isOnDisk) {
+                return;
+            }
             SegmentStore.Import copy = making;
+            making = null;
             if (copy != null) {
-                bulkDisk.submit(
+                copyDisks.submit(
                         () -> {
                             copy.abandon();
                             return new Done();
                         },
                         done -> {},
-                        cause -> {});
+                        thrown -> {});
             }
-            end();
-            reply.fail(failure);
+            unwritten.forEach(Run::end);
+            end(reply -> reply.fail(cause));
         }
 
-        private void end() {
-            load.remove(segment.length());
+        private void end(Consumer<Reply<Done>> answer) {
+            tasks.remove(segment.id());
             manager.onRepairEnded(segment.id(), whole);
+            replies.forEach(answer);
         }
 
         private <T> void onDisk(DiskLoops disk, DiskLoops.Work<T> work, Consumer<T> onResult) {
-            disk.submit(work, onResult, cause -> fail(AppendLane.failure(cause)));
+            isOnDisk = true;
+            disk.submit(
+                    work,
+                    result -> {
+                        isOnDisk = false;
+                        if (failure == null) {
+                            onResult.accept(result);
+                        } else {
+                            onFailure(failure);
+                        }
+                    },
+                    cause -> {
+                        isOnDisk = false;
+                        onFailure(AppendLane.failure(cause));
+                    });
         }
     }
 }

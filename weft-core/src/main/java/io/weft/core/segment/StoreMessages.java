@@ -56,6 +56,9 @@ public final class StoreMessages {
     @Tag(0x713BB1AB)
     public record CopyReplaced(long segment) {}
 
+    /** How many of the following a leader gives one broker at once. */
+    public static final int MOST_REPAIRS = 128;
+
     /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. A move, which needs format 4, names the holder that it {@code replaces}. */
     @Tag(0x91B10BAD)
     public record Repair(

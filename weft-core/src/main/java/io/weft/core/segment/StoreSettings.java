@@ -39,7 +39,11 @@ public final class StoreSettings {
     public static final Setting<Long> REPAIR_DELAY = Setting.duration(
             "repair.delay", "5s", "How long a broker may be down or draining before its copies are made again");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(
-            "repair.rate", "200MiB", 1024, 1L << 40, "The bytes a second that a broker copies in repair at most");
+            "repair.rate",
+            "unlimited",
+            1024,
+            Setting.UNLIMITED,
+            "The bytes a second that a broker copies in repair at most. It yields to publishers in any case");
     public static final Setting<Long> SCRUB_RATE = Setting.bytes(
             "scrub.rate", "16MiB", 1024, 1L << 40, "The bytes a second that a broker reads back to look for damage");
     public static final Setting<Integer> PUSH_READERS = Setting.number(

@@ -4,18 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PeerGroup;
 import io.weft.protocol.net.PeerHealth;
-import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,27 +38,23 @@ public final class Fetcher {
     /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
     private static final long LOYALTY_NS = 6 * DelayEstimator.MARGIN_NS;
 
-    /** A reader that is behind waits for its own requests. It must not take that for slowness and turn to the disks. */
-    private static final long QUEUED_NS_A_BYTE = 20;
+    static final int UNCHECKED = -1;
 
-    private static final int SHUNNED_COST = 1 << 30;
-    private static final int[] NO_RANGES = {};
-
-    private final Loop loop;
+    final Loop loop;
     private final int lane;
     private final Locations locations;
-    private final Records records = new Records();
-    private final Selections selections = new Selections();
+    final Records records = new Records();
+    final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
-    private final PeerGroup replicas = new PeerGroup(30 * Patience.LEAST_NS, Patience.LAST_NS);
-    private final Patience patience = new Patience();
-    private final HedgeBudget hedges;
-    private ToIntFunction<String> remoteness = address -> 0;
-    private int nextId;
-    private long allOutstandingBytes;
+    final PeerGroup replicas = new PeerGroup(30 * Patience.LEAST_NS, Patience.LAST_NS);
+    final Patience patience = new Patience();
+    final HedgeBudget hedges;
+    ToIntFunction<String> remoteness = address -> 0;
+    int nextId;
+    long allOutstandingBytes;
     private long nextSweepNs;
     private boolean ticking;
-    private boolean unpaced;
+    boolean unpaced;
     private int favoured;
     private boolean closed;
 
@@ -120,6 +112,11 @@ public final class Fetcher {
         return start(new Fetch(segment, range, end, null, false, onBytes, onFailure));
     }
 
+    /** Fetches bytes that are cut anywhere, so the caller must check them. It fails once every replica has been asked in vain. */
+    Fetch fetchUnchecked(long segment, int offset, int length, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
+        return start(new Fetch(segment, new int[] {offset, length}, UNCHECKED, null, false, onBytes, onFailure));
+    }
+
     /** Has replicas serve its fetches outside their background budget: for work that is paced elsewhere, or cannot wait. */
     public Fetcher unpaced() {
         unpaced = true;
@@ -173,10 +170,11 @@ public final class Fetcher {
     }
 
     private Source source(String address) {
-        return sources.computeIfAbsent(new Endpoint(address, Service.FETCH, lane), Source::new);
+        return sources.computeIfAbsent(
+                new Endpoint(address, Service.FETCH, lane), endpoint -> new Source(this, endpoint));
     }
 
-    private void keepTicking() {
+    void keepTicking() {
         if (!ticking && allOutstandingBytes > 0 && !closed) {
             ticking = true;
             loop.schedule(TICK_NS, this::tick);
@@ -199,15 +197,15 @@ public final class Fetcher {
 
     /** One range on its way. */
     public final class Fetch {
-        private final long segment;
-        private final int offset;
+        final long segment;
+        final int offset;
         private final int length;
-        /** For a fetch that may end at any record, the offset that it must not pass. Otherwise 0. */
-        private final int end;
+        /** For a fetch that may end at any record, the offset that it must not pass. Otherwise 0 or {@link #UNCHECKED}. */
+        final int end;
 
-        private final @Nullable Filter filter;
-        private final boolean atTail;
-        private final int[] further;
+        final @Nullable Filter filter;
+        final boolean atTail;
+        final int[] further;
         private final Consumer<ByteBuf> onBytes;
         private final Consumer<Failure> onFailure;
         private final List<String> untried = new ArrayList<>(3);
@@ -259,6 +257,11 @@ public final class Fetcher {
             return done || closed;
         }
 
+        void finish(ByteBuf bytes) {
+            done = true;
+            onBytes.accept(bytes);
+        }
+
         private void locate(boolean fresh) {
             if (!isOver()) {
                 locations.find(segment, fresh, this::onLocated, this::onNotLocated);
@@ -278,7 +281,7 @@ public final class Fetcher {
             }
         }
 
-        private void fail(Failure failure) {
+        void fail(Failure failure) {
             if (!isOver()) {
                 done = true;
                 onFailure.accept(failure);
@@ -287,6 +290,10 @@ public final class Fetcher {
 
         void tryNext() {
             if (isOver()) {
+                return;
+            }
+            if (untried.isEmpty() && end == UNCHECKED && rounds > 0 && awaitedBytes() == 0) {
+                fail(new Failure(Failure.Code.UNAVAILABLE, "no replica has sent that range"));
                 return;
             }
             if (untried.isEmpty()) {
@@ -298,7 +305,9 @@ public final class Fetcher {
             Source first = source(untried.get(favoured % untried.size()));
             Source best = Collections.min(
                     untried.stream().map(Fetcher.this::source).toList(),
-                    Comparator.comparingLong(each -> each.cost(nowNs) - (each == first ? LOYALTY_NS : 0)));
+                    Comparator.comparingLong(each -> end == UNCHECKED
+                            ? each.bulkCost(nowNs) - (each == first ? 1 : 0)
+                            : each.cost(nowNs) - (each == first ? LOYALTY_NS : 0)));
             untried.remove(best.endpoint.address());
             if (rounds > 0 && best.isAsked(this)) {
                 tryNext();
@@ -309,192 +318,7 @@ public final class Fetcher {
 
         /** A replica sends nothing of a range that it lacks a part of. So a fetch that may end at any record asks for less and less. */
         private int lengthToAsk() {
-            return end == 0 ? length : Math.max(Records.HEADER_BYTES, length >> (3 * Math.min(rounds, 10)));
-        }
-    }
-
-    /** One replica, and the requests that it has not answered. */
-    private final class Source {
-        private final Endpoint endpoint;
-        private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
-        private final SourceHealth health = new SourceHealth(replicas, loop.nowNs());
-        private final FilterNumbers filters = new FilterNumbers();
-        private @Nullable Session session;
-        private long outstandingBytes;
-        private boolean wasLate;
-        private boolean probing;
-
-        Source(Endpoint endpoint) {
-            this.endpoint = endpoint;
-        }
-
-        /** Bytes outstanding only break ties. */
-        long cost(long nowNs) {
-            return outstandingBytes / 64
-                    + remoteness.applyAsInt(endpoint.address()) * Patience.LEAST_NS / 2
-                    + health.slownessNs(nowNs)
-                    + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
-        }
-
-        boolean isAsked(Fetch fetch) {
-            return attempts.values().stream().anyMatch(attempt -> attempt.fetch == fetch);
-        }
-
-        /** Asks for a segment that never exists. */
-        void probe() {
-            if (!probing) {
-                probing = true;
-                FetchMessages.fetch(connect().connection(), nextId++, 0, 0, Records.HEADER_BYTES, -1, NO_RANGES);
-                keepTicking();
-            }
-        }
-
-        private Session connect() {
-            if (session == null) {
-                Routes routes = new Routes()
-                        .onFrame(FrameType.BYTES, this::onBytes)
-                        .onArriving(from -> health.onArriving())
-                        .onNotice(
-                                FetchMessages.FetchDenied.class,
-                                (from, denied) -> drop(from, new Failure(Failure.Code.DENIED, denied.message())))
-                        .onClose(this::drop);
-                session = Session.connect(loop, endpoint, routes);
-                filters.clear();
-            }
-            return session;
-        }
-
-        Attempt ask(Fetch fetch, int length) {
-            Session open = connect();
-            long nowNs = loop.nowNs();
-            if (attempts.isEmpty()) {
-                health.restart(nowNs);
-            }
-            int id = unpaced || fetch.atTail ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
-            int bytes = length + FetchMessages.lengthOf(fetch.further);
-            allOutstandingBytes += bytes;
-            Attempt attempt = new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE);
-            attempts.put(id, attempt);
-            outstandingBytes += bytes;
-            int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, open);
-            FetchMessages.fetch(open.connection(), id, fetch.segment, fetch.offset, length, filter, fetch.further);
-            keepTicking();
-            return attempt;
-        }
-
-        private void onBytes(Session from, ByteBuf body) {
-            MalformedException.require(body.readableBytes() >= Integer.BYTES, "truncated BYTES frame");
-            probing = false;
-            Attempt attempt = attempts.remove(body.readInt());
-            if (attempt == null) {
-                return;
-            }
-            long waitedNs = loop.nowNs() - attempt.sentNs;
-            patience.onAnswer(waitedNs);
-            health.onAnswer(Math.max(0, waitedNs - attempt.queuedNs), loop.nowNs());
-            allOutstandingBytes -= attempt.length;
-            outstandingBytes -= attempt.length;
-            if (attempt.fetch.filter != null) {
-                checkSelections(attempt, body);
-            } else if (body.readableBytes() != attempt.length) {
-                attempt.moveOn();
-            } else if (!attempt.fetch.isOver()) {
-                check(from, attempt, body);
-            }
-        }
-
-        private void checkSelections(Attempt attempt, ByteBuf body) {
-            Fetch fetch = attempt.fetch;
-            if (fetch.isOver() || selections.check(body, fetch.segment, fetch.offset) < 0) {
-                attempt.moveOn();
-            } else {
-                fetch.done = true;
-                fetch.onBytes.accept(body.slice());
-            }
-        }
-
-        private void check(Session from, Attempt attempt, ByteBuf body) {
-            Fetch fetch = attempt.fetch;
-            int intact = FetchMessages.intactPrefix(records, body, fetch.segment, fetch.offset, fetch.further);
-            if (intact == attempt.length || (intact > 0 && fetch.end > 0)) {
-                fetch.done = true;
-                fetch.onBytes.accept(body.slice(body.readerIndex(), intact));
-                return;
-            }
-            int claimed = Records.claimedLength(body, body.readerIndex());
-            if (claimed > attempt.length && claimed <= Math.min(Records.MAX_BYTES, fetch.end - fetch.offset)) {
-                // On a slow link every attempt is overtaken.
-                if (!attempt.overtaken || fetch.awaitedBytes() < claimed) {
-                    ask(fetch, claimed).overtaken = attempt.overtaken;
-                }
-                return;
-            }
-            from.tell(new FetchMessages.Damaged(fetch.segment));
-            attempt.moveOn();
-        }
-
-        /** A source must be late at two ticks in a row, so that a pause of this loop is not held against it. */
-        void watch(long nowNs, long patienceNs) {
-            if (session != null) {
-                health.observe(session.connection(), nowNs);
-            }
-            boolean silent = health.isSilent(nowNs, patienceNs);
-            // One that is answering may only have a long queue, and asking twice would lengthen the others'.
-            long overdueNs = silent ? 0 : 4 * patienceNs;
-            boolean late =
-                    !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
-            if (session != null
-                    && (Attempt.areWasted(attempts.values(), late, session.connection(), nowNs)
-                            || (late && health.quietNs(nowNs) > Patience.LAST_NS))) {
-                session.close();
-            }
-            if (late && wasLate) {
-                health.shun(nowNs);
-                for (Attempt attempt : List.copyOf(attempts.values())) {
-                    long waitedNs = nowNs - attempt.sentNs;
-                    if (waitedNs > overdueNs
-                            && !attempt.overtaken
-                            && (silent || waitedNs > Patience.LAST_NS || hedges.trySpendAll(attempt.length, nowNs))) {
-                        attempt.moveOn();
-                    }
-                }
-            }
-            wasLate = late;
-        }
-
-        private void drop(Session from, Failure cause) {
-            if (from != session) {
-                return;
-            }
-            disconnect();
-            health.shun(loop.nowNs());
-            List<Attempt> open = List.copyOf(attempts.values());
-            attempts.clear();
-            allOutstandingBytes -= outstandingBytes;
-            outstandingBytes = 0;
-            wasLate = false;
-            for (Attempt attempt : open) {
-                if (cause.code() == Failure.Code.DENIED) {
-                    attempt.fetch.fail(cause);
-                }
-                attempt.moveOn();
-            }
-        }
-
-        boolean closeIfIdle(long nowNs) {
-            boolean idle = attempts.isEmpty() && health.quietNs(nowNs) > Times.FORGET_NS;
-            if (idle) {
-                disconnect();
-            }
-            return idle;
-        }
-
-        void disconnect() {
-            probing = false;
-            if (session != null) {
-                session.close();
-                session = null;
-            }
+            return end <= 0 ? length : Math.max(Records.HEADER_BYTES, length >> (3 * Math.min(rounds, 10)));
         }
     }
 }

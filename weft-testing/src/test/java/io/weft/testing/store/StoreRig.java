@@ -132,6 +132,7 @@ final class StoreRig {
 
     double counter(String name) {
         return ids().stream()
+                .filter(node -> machine(node).isRunning())
                 .flatMap(node -> machine(node).host().metrics().find(name).counters().stream())
                 .mapToDouble(counter -> counter.count())
                 .sum();
