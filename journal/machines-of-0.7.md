@@ -1,0 +1,6 @@
+# What do separate machines say about 0.7?
+
+## First question
+
+Written before the run. When 450 brokers of one core lose a rack, which work holds up the leader, the sequencers and the brokers, and does release 0.4 on the same machines really stall for under a second?
+One machine cannot run 450 nodes without starving them, and the simulator's costs must be set from a real profile. The voters, the sequencers and a few brokers are profiled in slices of 2 s.
