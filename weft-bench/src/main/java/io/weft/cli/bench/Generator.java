@@ -50,6 +50,7 @@ final class Generator {
     private final Answer[] answersAhead = new Answer[RUN];
     private final Slot[] slotsAhead = new Slot[RUN];
     private final Queue<Slot> waiting = new ArrayDeque<>();
+    private final List<Slot> blocked = new ArrayList<>();
     private final List<Identity> retiring = new ArrayList<>();
     private final Payloads payloads;
     private final History history;
@@ -158,11 +159,7 @@ final class Generator {
         boolean any = takeInbox();
         ticker.at(nowNs);
         if (nowNs >= nextRetryNs) {
-            for (int left = waiting.size(); left > 0 && hasRoom(); left--) {
-                Slot slot = waiting.remove();
-                slot.waiting = false;
-                sendBacklog(slot);
-            }
+            sendBacklogs();
             retiring.removeIf(identity -> identity.flights.isEmpty() && close(identity));
             nextRetryNs = System.nanoTime() + RETRY_NS;
         }
@@ -254,22 +251,35 @@ final class Generator {
         }
     }
 
-    private void sendBacklog(Slot slot) {
+    /** Each turn is one batch. Longer ones would make a round take seconds, which would count as the cluster's stall. */
+    private void sendBacklogs() {
+        for (int turns = waiting.size() + BATCHES_PER_TURN; turns > 0 && !waiting.isEmpty() && hasRoom(); turns--) {
+            Slot slot = waiting.remove();
+            if (!sendOldest(slot)) {
+                blocked.add(slot);
+            } else if (slot.backlog.isEmpty()) {
+                slot.waiting = false;
+            } else {
+                waiting.add(slot);
+            }
+        }
+        waiting.addAll(blocked);
+        blocked.clear();
+    }
+
+    /** Returns false if the publisher can take nothing now. */
+    private boolean sendOldest(Slot slot) {
         Identity identity = slot.identity;
         if (identity == null) {
             if (System.nanoTime() >= slot.reopenNs) {
                 open(slot);
             }
-            await(slot);
-            return;
+            return false;
         }
-        boolean sent = identity.refused == null || send(identity, identity.refused);
-        for (int i = 0; i < BATCHES_PER_TURN && sent && hasRoom() && !slot.backlog.isEmpty(); i++) {
-            sent = send(identity, build(identity, slot.backlog.dueNs(), slot.backlog.remove()));
+        if (identity.refused != null) {
+            return send(identity, identity.refused);
         }
-        if (!sent || !slot.backlog.isEmpty()) {
-            await(slot);
-        }
+        return slot.backlog.isEmpty() || send(identity, build(identity, slot.backlog.dueNs(), slot.backlog.remove()));
     }
 
     private Flight build(Identity identity, long dueNs, int messages) {
