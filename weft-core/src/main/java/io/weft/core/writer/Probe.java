@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +21,23 @@ final class Probe {
     private final Endpoint endpoint;
     private @Nullable Session session;
     private boolean asking;
-    private long askedNs;
+    private long askedNs = Long.MIN_VALUE;
 
     Probe(Loop loop, Endpoint endpoint) {
         this.loop = loop;
         this.endpoint = endpoint;
     }
 
-    /** Asks unless a question is open, and returns for how long that has been. An answer after a false alarm delays the next. */
-    long ask(DelayEstimator answers) {
+    /**
+     * Asks unless a question is open, and returns for how long that has been. An answer after a false alarm delays the next.
+     *
+     * @param isOverdue whether the replica has taken longer than is usual. If not, it is asked only now and then, to time the way
+     */
+    long ask(DelayEstimator answers, boolean isOverdue) {
         if (!asking) {
+            if (!isOverdue && askedNs > loop.nowNs() - Times.POLL_NS) {
+                return 0;
+            }
             asking = true;
             askedNs = loop.nowNs();
             Session on = session != null && session.isOpen() ? session : Session.connect(loop, endpoint, new Routes());

@@ -223,7 +223,9 @@ public final class SyncLatency {
         for (int i = 0; i < segments.size(); i++) {
             OpenSegment segment = segments.get(i);
             long waitNs = segment.waitNs(peer, nowNs);
-            long unansweredNs = waitNs > PROBE_AFTER_NS ? peer.probe.ask(probes) : 0;
+            long unansweredNs = waitNs > PROBE_AFTER_NS
+                    ? peer.probe.ask(probes, waitNs > Math.min(lateNs, 2 * patience.usualNs()))
+                    : 0;
             peer.silent |= unansweredNs > DelayEstimator.silentNs(probes.lateNs(nowNs));
             if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : DelayEstimator.overdueNs(lateNs))) {
                 longestNs = Math.max(longestNs, waitNs);

@@ -6,17 +6,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.Submissions;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** How many frames pass between publishers and brokers for each batch. */
+/** How many frames pass between publishers, brokers and replicas for each batch. */
 class PacketsTest {
     private final Set<String> used = new HashSet<>();
     private double batches;
@@ -91,6 +94,27 @@ class PacketsTest {
         assertThat(pings / batches).isLessThan(0.2);
         assertThat(answers / batches).isLessThan(1.4);
         Sender.assertAllOrdered(cluster, crowd);
+    }
+
+    /** Appends take 30 ms, as they do on busy machines. Probes in a row would be five for each. */
+    @Test
+    void replicasThatTakeTheirUsualTimeAreSeldomProbed() {
+        SimCluster cluster = new SimCluster(1, 1).set("segment.bytes", "8MiB");
+        cluster.world().network().setDelay(ofMillis(3));
+        cluster.machines().forEach(machine -> machine.disk().setSyncTime(ofMillis(25)));
+        List<Sender> senders =
+                Sender.open(cluster.start(), cluster.client("app").publisher(), 40);
+        senders.forEach(sender -> sender.sendFor(ofSeconds(6), 20));
+        cluster.world().run(ofSeconds(3));
+        Map<FrameType, Integer> frames = new EnumMap<>(FrameType.class);
+        cluster.world().network().intercept(frame -> {
+            frames.merge(frame.type(), frame.service() == Service.STORE ? 1 : 0, Integer::sum);
+            return Verdict.DELIVER;
+        });
+        cluster.world().run(ofSeconds(3));
+        System.out.println("to and from replicas: " + frames);
+        assertThat(frames.get(FrameType.REQUEST)).isLessThan(2 * frames.get(FrameType.APPEND));
+        Sender.assertAllOrdered(cluster, senders);
     }
 
     private void count(SimCluster cluster) {
