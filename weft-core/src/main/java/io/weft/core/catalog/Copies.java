@@ -110,7 +110,7 @@ final class Copies {
             boolean twoRacks = RackRule.twoCount(view, root.faults() + 1);
             if (placed != view.members() || twoRacks != placement.needsTwoRacks() || placedFaults != root.faults()) {
                 placedFaults = root.faults();
-                placement = new ReplicaPlacement(view.members().values(), root.faults() + 1, twoRacks);
+                placement = placement.after(view.members().values(), root.faults() + 1, twoRacks);
             }
             placed = view.members();
             placedFacts = view.facts();

@@ -7,13 +7,9 @@ import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -37,7 +33,11 @@ public final class ReplicaPlacement {
     /** A search counts the places of so few for every broker, where hashing would take most of its time. */
     private static final int FEW = 8;
 
-    private final List<Member> ring;
+    /** Those that are not draining, as {@link #rings} has them. */
+    private final List<Member> taking;
+
+    private final BrokerRings rings;
+    private final int[] order;
     private final int copies;
     private final long machinesNeeded;
     private final boolean twoRacks;
@@ -45,23 +45,44 @@ public final class ReplicaPlacement {
     private long racksReached;
 
     public ReplicaPlacement(Collection<Member> members, int copies, boolean twoRacks) {
-        this(members, copies, twoRacks, 0);
+        this(members, copies, twoRacks, new BrokerRings(List.of()));
     }
 
-    /** Permutation 0 goes by the names of racks and machines. */
-    public ReplicaPlacement(Collection<Member> members, int copies, boolean twoRacks, int permutation) {
-        List<Member> brokers =
-                members.stream().filter(member -> member.staysAs(Role.BROKER)).toList();
-        List<Member> taking = brokers.stream()
-                .filter(member -> !member.draining())
-                .sorted(Comparator.comparingLong(member -> permutation == 0
-                        ? 0
-                        : HashCommon.murmurHash3((long) permutation << Integer.SIZE | member.id())))
-                .toList();
-        this.ring = alternate(alternate(taking, Member::machine, permutation == 0), Member::rack, permutation == 0);
+    private ReplicaPlacement(Collection<Member> members, int copies, boolean twoRacks, BrokerRings known) {
+        Set<String> machines = new ObjectArraySet<>();
+        this.taking = new ArrayList<>(members.size());
+        for (Member member : members) {
+            if (member.staysAs(Role.BROKER) && machines.size() < copies) {
+                machines.add(member.machine());
+            }
+            if (member.has(Role.BROKER) && !member.draining()) {
+                taking.add(member);
+            }
+        }
+        this.rings = known.areOf(taking) ? known : new BrokerRings(taking);
+        this.order = rings.order(0);
         this.copies = copies;
         this.twoRacks = twoRacks;
-        this.machinesNeeded = Math.min(copies, machines(brokers));
+        this.machinesNeeded = machines.size();
+    }
+
+    private ReplicaPlacement(ReplicaPlacement same, int permutation) {
+        this.taking = same.taking;
+        this.rings = same.rings;
+        this.order = rings.order(permutation);
+        this.copies = same.copies;
+        this.twoRacks = same.twoRacks;
+        this.machinesNeeded = same.machinesNeeded;
+    }
+
+    /** A new one, which costs far less if brokers have only died or returned. */
+    public ReplicaPlacement after(Collection<Member> members, int newCopies, boolean newTwoRacks) {
+        return new ReplicaPlacement(members, newCopies, newTwoRacks, rings);
+    }
+
+    /** The same brokers in another ring. Permutation 0 is the usual one. */
+    public ReplicaPlacement permuted(int permutation) {
+        return new ReplicaPlacement(this, permutation);
     }
 
     /**
@@ -96,7 +117,7 @@ public final class ReplicaPlacement {
 
     /** What the brokers that can take a segment now lack, as a phrase, or nothing if they are enough. */
     public String shortfall() {
-        List<Member> up = ring.stream().filter(Member::up).toList();
+        List<Member> up = taking.stream().filter(Member::up).toList();
         if (up.size() < copies) {
             return "more brokers: " + copies + " must be up and not draining, and " + up.size() + " are";
         }
@@ -112,9 +133,9 @@ public final class ReplicaPlacement {
     /** Whether holders are in as many racks as a writer's copies are while every broker is up. */
     public boolean isInEnoughRacks(List<Member> holders) {
         if (racksReached == 0) {
-            racksReached = IntStream.range(0, ring.size())
+            racksReached = IntStream.range(0, order.length)
                     .mapToLong(first -> racks(IntStream.range(first, first + NEAR * copies)
-                            .mapToObj(i -> ring.get(i % ring.size()))
+                            .mapToObj(this::at)
                             .toList()))
                     .reduce(Math.max(1, machinesNeeded), Math::min);
         }
@@ -131,7 +152,7 @@ public final class ReplicaPlacement {
         if (hasCopies(holders)) {
             Predicate<Member> addsRack = member -> isNew(holders, member, Member::rack)
                     && holders.stream().anyMatch(holder -> mayReplace(holders, holder, member));
-            return candidates(from, usable.and(addsRack)).stream().findFirst().orElse(null);
+            return new Candidates(from, usable.and(addsRack)).get(0);
         }
         if (holders.size() >= copies) {
             kept = new ArrayList<>();
@@ -177,12 +198,12 @@ public final class ReplicaPlacement {
 
     /** As {@link #complete}, but returns as many as there are, and in one rack if there is no other. */
     public List<Member> extend(List<Member> given, int from, Predicate<Member> usable) {
-        List<Member> candidates = candidates(from, usable);
+        Candidates candidates = new Candidates(from, usable);
         List<Member> nearest = fill(given, candidates);
         if (hasRacks(nearest) || given.size() >= copies) {
             return nearest;
         }
-        for (Member outsider : candidates(from, usable.and(member -> isNew(nearest, member, Member::rack)))) {
+        for (Member outsider : new Candidates(from, usable.and(member -> isNew(nearest, member, Member::rack))).all()) {
             List<Member> chosen =
                     fill(Stream.concat(given.stream(), Stream.of(outsider)).toList(), candidates);
             if (chosen.size() >= nearest.size() && spread(chosen) >= spread(nearest)) {
@@ -192,51 +213,89 @@ public final class ReplicaPlacement {
         return nearest;
     }
 
-    private List<Member> candidates(int from, Predicate<Member> usable) {
-        List<Member> candidates = new ArrayList<>();
-        int first = indexOf(from);
-        int successors = 0;
-        for (int i = 0; i < ring.size(); i++) {
-            Member member = ring.get((first + i) % ring.size());
-            if (member.up() && usable.test(member)) {
-                candidates.add(member);
-                successors += i < 2 * copies - 1 ? 1 : 0;
+    /** The usable brokers in the order of a search. Most searches end among the first successors, and so never look at the others. */
+    private final class Candidates {
+        private final int from;
+        private final int first;
+        private final Predicate<Member> usable;
+        private final List<Member> found = new ArrayList<>();
+        private int looked;
+
+        Candidates(int from, Predicate<Member> usable) {
+            this.from = from;
+            this.first = placeOf(from);
+            this.usable = usable;
+            lookAt(Math.min(order.length, 2 * copies - 1));
+        }
+
+        /** Null beyond the last. */
+        @Nullable
+        Member get(int index) {
+            return index < found.size() || index < all().size() ? found.get(index) : null;
+        }
+
+        List<Member> all() {
+            if (looked < order.length) {
+                int successors = found.size();
+                lookAt(order.length);
+                Collections.rotate(found.subList(successors, found.size()), HashCommon.murmurHash3(from));
+            }
+            return found;
+        }
+
+        private void lookAt(int places) {
+            for (; looked < places; looked++) {
+                Member member = at(first + looked);
+                if (member.up() && usable.test(member)) {
+                    found.add(member);
+                }
             }
         }
-        Collections.rotate(candidates.subList(successors, candidates.size()), HashCommon.murmurHash3(from));
-        return candidates;
+
+        /** Adds those among the first so many that fit, until the chosen reach a limit. */
+        void addTo(List<Member> chosen, int among, long limit, Predicate<Member> fits) {
+            for (int i = 0; i < among && chosen.size() < limit; i++) {
+                Member next = get(i);
+                if (next == null) {
+                    return;
+                } else if (fits.test(next)) {
+                    chosen.add(next);
+                }
+            }
+        }
     }
 
-    private List<Member> fill(List<Member> given, List<Member> candidates) {
+    private List<Member> fill(List<Member> given, Candidates candidates) {
         List<Member> chosen = new ArrayList<>(given);
+        long unusedRacks = rings.racks().size()
+                - racks(given.stream().filter(member -> rings.racks().contains(member.rack())).toList());
         // Looking far for another rack would send a small rack far more than its share.
-        List<Member> near = candidates.subList(0, Math.min(candidates.size(), NEAR * copies));
-        add(chosen, near, copies, next -> isNew(chosen, next, Member::rack) && isNew(chosen, next, Member::machine));
-        add(chosen, candidates, copies, next -> isNew(chosen, next, Member::machine));
-        int sharing = chosen.size() - (int) machines(chosen);
-        add(
+        candidates.addTo(
                 chosen,
-                candidates,
-                Math.min(copies, chosen.size() + copies - (int) machinesNeeded - sharing),
+                NEAR * copies,
+                Math.min(copies, given.size() + unusedRacks),
+                next -> isNew(chosen, next, Member::rack) && isNew(chosen, next, Member::machine));
+        candidates.addTo(chosen, order.length, copies, next -> isNew(chosen, next, Member::machine));
+        long sharing = chosen.size() - machines(chosen);
+        candidates.addTo(
+                chosen,
+                order.length,
+                Math.min(copies, chosen.size() + copies - machinesNeeded - sharing),
                 next -> isNew(chosen, next, Member::id));
         return chosen;
     }
 
-    private int indexOf(int node) {
-        for (int i = 0; i < ring.size(); i++) {
-            if (ring.get(i).id() == node) {
-                return i;
-            }
-        }
-        return ring.isEmpty() ? 0 : Math.floorMod(HashCommon.mix(node), ring.size());
+    private Member at(int place) {
+        return taking.get(order[place % order.length]);
     }
 
-    private static void add(List<Member> chosen, List<Member> candidates, int limit, Predicate<Member> fits) {
-        for (int i = 0; i < candidates.size() && chosen.size() < limit; i++) {
-            if (fits.test(candidates.get(i))) {
-                chosen.add(candidates.get(i));
+    private int placeOf(int node) {
+        for (int place = 0; place < order.length; place++) {
+            if (taking.get(order[place]).id() == node) {
+                return place;
             }
         }
+        return order.length == 0 ? 0 : Math.floorMod(HashCommon.mix(node), order.length);
     }
 
     private static boolean isNew(List<Member> chosen, Member next, Function<Member, Object> key) {
@@ -263,23 +322,5 @@ public final class ReplicaPlacement {
             places.add(place.apply(member));
         }
         return places.size();
-    }
-
-    /** Takes one member of each group in turn. */
-    private static List<Member> alternate(List<Member> members, Function<Member, String> group, boolean byName) {
-        Map<String, List<Member>> groups = byName ? new TreeMap<>() : new LinkedHashMap<>();
-        for (Member member : members) {
-            groups.computeIfAbsent(group.apply(member), key -> new ArrayList<>())
-                    .add(member);
-        }
-        List<Member> result = new ArrayList<>();
-        for (int round = 0; result.size() < members.size(); round++) {
-            for (List<Member> each : groups.values()) {
-                if (round < each.size()) {
-                    result.add(each.get(round));
-                }
-            }
-        }
-        return result;
     }
 }

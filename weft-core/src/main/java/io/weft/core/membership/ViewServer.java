@@ -1,5 +1,8 @@
 package io.weft.core.membership;
 
+import io.weft.core.membership.PeerMessages.News;
+import io.weft.protocol.wire.Wire;
+import java.util.HashMap;
 import io.weft.core.history.LeaderTerms;
 import io.weft.core.membership.PeerMessages.FollowView;
 import io.weft.core.membership.PeerMessages.FollowViewFrom;
@@ -32,15 +35,19 @@ final class ViewServer {
 
     private void add(Child child) {
         children.put(child.session, child);
-        child.send(false);
+        child.send(false, new HashMap<>());
     }
 
     /** Sends each child what it lacks. A heartbeat goes to the others too, and says that this node is in touch. */
     void send(boolean heartbeat) {
+        Map<Lack, byte[]> encoded = new HashMap<>();
         for (Child child : children.values()) {
-            child.send(heartbeat);
+            child.send(heartbeat, encoded);
         }
     }
+
+    /** Most children lack the same, which is encoded only once. */
+    private record Lack(long afterVersion, boolean leader) {}
 
     private final class Child {
         private final Session session;
@@ -71,7 +78,7 @@ final class ViewServer {
             }
         }
 
-        void send(boolean heartbeat) {
+        void send(boolean heartbeat, Map<Lack, byte[]> encoded) {
             compareViews();
             // A child in a later leader term must not feel in touch, since this node's root may have forgotten that
             // term.
@@ -84,7 +91,9 @@ final class ViewServer {
             long latest = views.view().version();
             if ((heartbeat || latest > version || leader.leaderTerm() > leaderTerm)
                     && session.connection().isWritable()) {
-                session.tell(views.since(version, leader.leaderTerm() > leaderTerm ? leader : null));
+                session.tell(News.class, encoded.computeIfAbsent(
+                        new Lack(version, leader.leaderTerm() > leaderTerm),
+                        lack -> Wire.toBytes(News.class, views.since(lack.afterVersion, lack.leader ? leader : null))));
                 version = Math.max(version, latest);
                 leaderTerm = leader.leaderTerm();
             }

@@ -24,7 +24,6 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,9 +70,6 @@ final class Peers {
     private ReplicaPlacement placement;
     /** Where on the ring the search for replicas starts. */
     private int from;
-
-    /** By permutation, once they are needed. */
-    private final Map<Integer, ReplicaPlacement> alternatives = new HashMap<>();
 
     private Map<Integer, Member> ruledMembers = Map.of();
     private Map<Integer, ?> facts = Map.of();
@@ -143,8 +139,7 @@ final class Peers {
                             was.up() && was.has(Role.BROKER) && !cluster.view().isUp(was.id(), was.incarnation()))) {
                 lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
             }
-            placement = new ReplicaPlacement(members.values(), copies, twoRacks);
-            alternatives.clear();
+            placement = placement.after(members.values(), copies, twoRacks);
             List<String> addresses = members.values().stream()
                     .filter(member -> member.has(Role.BROKER))
                     .map(Member::address)
@@ -326,10 +321,7 @@ final class Peers {
         Set<Set<Replica>> seen = new HashSet<>();
         // Among few brokers, many permutations give the same set.
         return IntStream.range(0, 3 * COPY_SETS)
-                .mapToObj(permutation -> alternatives.computeIfAbsent(
-                        permutation,
-                        unused ->
-                                new ReplicaPlacement(members.values(), copies, placement.needsTwoRacks(), permutation)))
+                .mapToObj(placement::permuted)
                 .flatMap(alternative -> Stream.ofNullable(place(alternative, this::isUsable)))
                 .filter(replicas -> keepsRacks(replicas) && seen.add(Set.copyOf(replicas)))
                 .limit(COPY_SETS)
@@ -339,7 +331,7 @@ final class Peers {
     /** Whether a writer that has no place should blame full disks. If one rack has room, it waits for the root to give the others up. */
     boolean isAnyFull() {
         return peers.values().stream().anyMatch(peer -> peer.full)
-                && (insists || place(new ReplicaPlacement(members.values(), copies, false), this::isUsable) == null);
+                && (insists || place(placement.after(members.values(), copies, false), this::isUsable) == null);
     }
 
     private boolean canDoWithout(String rack) {

@@ -15,7 +15,7 @@ class ReplicaPlacementTest {
     void permutationsGiveAWriterManyPeersAndKeepRacksAndLoadsEven() {
         List<Member> brokers = brokers(48, id -> "m" + id, id -> "r" + id % 3);
         List<List<Member>> sets = IntStream.range(0, 9)
-                .mapToObj(permutation -> new ReplicaPlacement(brokers, 3, true, permutation))
+                .mapToObj(permutation -> new ReplicaPlacement(brokers, 3, true).permuted(permutation))
                 .flatMap(placement ->
                         brokers.stream().map(writer -> placement.complete(List.of(), writer.id(), member -> true)))
                 .toList();
