@@ -197,8 +197,8 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     @Override
-    public void onMemberLost(Member lost) {
-        leases.onLost(lost.id());
+    public void onMembersLost(List<Member> lost) {
+        lost.forEach(member -> leases.onLost(member.id()));
     }
 
     @Override

@@ -18,7 +18,6 @@ import io.weft.core.root.RootState;
 import io.weft.core.root.WayBack;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Member;
 import io.weft.core.view.OneRackStores;
 import io.weft.core.view.SegmentHold;
@@ -284,13 +283,8 @@ public final class Catalog implements RootPart {
     }
 
     @Override
-    public void onMemberLost(Member lost) {
-        Replica gone = new Replica(lost.id(), lost.incarnation());
-        for (SegmentInfo segment : root.view().unclosedSegments().values()) {
-            if (segment.writer().equals(gone) || segment.replicas().contains(gone)) {
-                unclosed.startClosing(segment.id());
-            }
-        }
+    public void onMembersLost(List<Member> lost) {
+        unclosed.startClosingOn(lost);
     }
 
     @Override

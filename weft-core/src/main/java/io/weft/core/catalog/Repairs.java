@@ -85,6 +85,7 @@ final class Repairs {
     private long looksLeft;
     private Object standing = new Object();
     private Map<Integer, Member> members = Map.of();
+    private long usualDelayNs;
     private long delayNs;
     private long takenBack;
     private long settledNs;
@@ -112,8 +113,8 @@ final class Repairs {
         this.settledNs = leadership.loop().nowNs();
         this.takenBack = copies.takenBack();
         this.sessions = new Sessions(leadership.loop(), new Routes());
-        this.settings =
-                new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
+        this.settings = new SettingsInForce.Follower(
+                settings, inForce -> usualDelayNs = inForce.get(StoreSettings.REPAIR_DELAY));
         this.orders = new CopyOrders(leadership.loop(), settings, this::storeOf);
         this.queues = new RepairQueues(leadership.loop(), orders);
         this.targets = new RepairTargets(closed, copies, retention, orders, queues, () -> looksLeft -= members.size());
@@ -181,6 +182,7 @@ final class Repairs {
 
     private void followMembers() {
         settings.onView(root.view());
+        delayNs = usualDelayNs + leadership.heldBackNs();
         members = root.view().members();
         absences.follow(leadership.loop().nowNs(), members.keySet(), idsWhere(this::isPresent)::contains, delayNs);
     }

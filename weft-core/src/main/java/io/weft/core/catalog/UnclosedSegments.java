@@ -9,10 +9,13 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import io.weft.core.view.Partner;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -138,6 +141,26 @@ final class UnclosedSegments {
         } else {
             close(segment);
         }
+    }
+
+    /** Starts closing all that these incarnations write or hold. A large cluster has thousands, so it makes one quick pass. */
+    void startClosingOn(List<Member> lost) {
+        Int2LongMap incarnations = new Int2LongOpenHashMap();
+        incarnations.defaultReturnValue(-1);
+        lost.forEach(member -> incarnations.put(member.id(), member.incarnation()));
+        for (SegmentInfo segment : root.view().unclosedSegments().values()) {
+            boolean isHit = isAmong(segment.writer(), incarnations);
+            for (int i = 0; i < segment.replicas().size() && !isHit; i++) {
+                isHit = isAmong(segment.replicas().get(i), incarnations);
+            }
+            if (isHit) {
+                startClosing(segment.id());
+            }
+        }
+    }
+
+    private static boolean isAmong(Replica replica, Int2LongMap incarnations) {
+        return incarnations.get(replica.node()) == replica.incarnation();
     }
 
     /** A copy is damaged, so the segment closes without that holder. It lacks a copy from now on, however long that takes. */

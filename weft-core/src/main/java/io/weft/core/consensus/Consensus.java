@@ -25,8 +25,8 @@ public interface Consensus {
     /** The id of the node that is believed to lead, or 0. */
     int leader();
 
-    /** Whether the lead has changed again and again of late, to no avail. A role is then better left with a node that is only late. */
-    boolean isChurning();
+    /** How much longer than usual a leader may be silent, because the lead has changed again and again to no avail. It is mostly 0. */
+    long churnNs();
 
     /** How much longer than usual any node may take, for want of processors. It is 0 where all run when they should. */
     long starvedNs();

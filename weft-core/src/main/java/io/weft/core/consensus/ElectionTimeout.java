@@ -63,10 +63,14 @@ final class ElectionTimeout {
 
     /** How much longer than usual any peer may take, for want of processors. It is 0 where all run when they should. */
     int starvedTicks() {
-        return Math.max(pauses.allowedTicks(), isChurning() ? TIMEOUT_TICKS << (quickLeaders - 1) : 0);
+        return Math.max(pauses.allowedTicks(), churnTicks());
     }
 
-    boolean isChurning() {
+    int churnTicks() {
+        return isChurning() ? TIMEOUT_TICKS << (quickLeaders - 1) : 0;
+    }
+
+    private boolean isChurning() {
         return quickLeaders > 1;
     }
 

@@ -268,8 +268,8 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public boolean isChurning() {
-        return context.timeout().isChurning();
+    public long churnNs() {
+        return context.timeout().churnTicks() * context.tickNs();
     }
 
     @Override

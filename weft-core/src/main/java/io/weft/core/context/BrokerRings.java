@@ -34,7 +34,9 @@ final class BrokerRings {
         for (int i = 0; same && i < others.size(); i++) {
             Member own = brokers.get(i);
             Member other = others.get(i);
-            same = own.id() == other.id() && own.machine().equals(other.machine()) && own.rack().equals(other.rack());
+            same = own.id() == other.id()
+                    && own.machine().equals(other.machine())
+                    && own.rack().equals(other.rack());
         }
         return same;
     }
@@ -54,7 +56,8 @@ final class BrokerRings {
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> byName
                         ? 0
-                        : HashCommon.murmurHash3((long) permutation << Integer.SIZE | brokers.get(index).id())))
+                        : HashCommon.murmurHash3((long) permutation << Integer.SIZE
+                                | brokers.get(index).id())))
                 .toList();
         return alternate(alternate(shuffled, Member::machine, byName), Member::rack, byName).stream()
                 .mapToInt(Integer::intValue)

@@ -268,7 +268,9 @@ public final class ReplicaPlacement {
     private List<Member> fill(List<Member> given, Candidates candidates) {
         List<Member> chosen = new ArrayList<>(given);
         long unusedRacks = rings.racks().size()
-                - racks(given.stream().filter(member -> rings.racks().contains(member.rack())).toList());
+                - racks(given.stream()
+                        .filter(member -> rings.racks().contains(member.rack()))
+                        .toList());
         // Looking far for another rack would send a small rack far more than its share.
         candidates.addTo(
                 chosen,

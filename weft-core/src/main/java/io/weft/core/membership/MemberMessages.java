@@ -39,6 +39,10 @@ public final class MemberMessages {
     @Tag(0xEAA398CE)
     public record DeclareDead(int node, long incarnation) implements Request<Done> {}
 
+    /** Ends the incarnations of one round of verdicts together, so that no work goes from one of them to another. */
+    @Tag(0x5E3B91D7)
+    public record DeclareAllDead(List<DeclareDead> verdicts) implements Request<Done>, Upgrade.Format7 {}
+
     /**
      * A watcher names all incarnations that it finds silent now.
      *

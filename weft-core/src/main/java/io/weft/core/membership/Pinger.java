@@ -118,13 +118,19 @@ public final class Pinger {
     }
 
     /**
-     * Whether another member has left two pings and so many more unanswered. It takes more on a busy machine.
+     * Whether another member has left two pings unanswered, and those of so much longer. It takes more on a busy machine.
      */
-    public boolean isSuspect(long incarnation, int morePings, int moreBeforeFirstAnswer) {
+    public boolean isSuspect(long incarnation, long longerNs, int moreBeforeFirstAnswer) {
         Target target = targets.get(incarnation);
         return target != null
                 && target.member.id() != node
-                && target.missed >= 2 + morePings + target.allowedTicks(moreBeforeFirstAnswer);
+                && target.missed >= 2 + longerNs / tickNs + target.allowedTicks(moreBeforeFirstAnswer);
+    }
+
+    /** Whether a member that is watched refuses connections, as when its process has ended. */
+    public boolean isRefused(long incarnation) {
+        Target target = targets.get(incarnation);
+        return target != null && target.breaks >= 2;
     }
 
     /** Whether a member is watched, and has taken a connection or had one within the last timeout. It need not answer on it. */

@@ -1,17 +1,17 @@
 package io.weft.core.membership;
 
-import io.weft.core.membership.PeerMessages.News;
-import io.weft.protocol.wire.Wire;
-import java.util.HashMap;
 import io.weft.core.history.LeaderTerms;
 import io.weft.core.membership.PeerMessages.FollowView;
 import io.weft.core.membership.PeerMessages.FollowViewFrom;
 import io.weft.core.membership.PeerMessages.Leader;
+import io.weft.core.membership.PeerMessages.News;
 import io.weft.core.membership.PeerMessages.ViewsDiffer;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Tree;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Wire;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +91,12 @@ final class ViewServer {
             long latest = views.view().version();
             if ((heartbeat || latest > version || leader.leaderTerm() > leaderTerm)
                     && session.connection().isWritable()) {
-                session.tell(News.class, encoded.computeIfAbsent(
-                        new Lack(version, leader.leaderTerm() > leaderTerm),
-                        lack -> Wire.toBytes(News.class, views.since(lack.afterVersion, lack.leader ? leader : null))));
+                session.tell(
+                        News.class,
+                        encoded.computeIfAbsent(
+                                new Lack(version, leader.leaderTerm() > leaderTerm),
+                                lack -> Wire.toBytes(
+                                        News.class, views.since(lack.afterVersion, lack.leader ? leader : null))));
                 version = Math.max(version, latest);
                 leaderTerm = leader.leaderTerm();
             }

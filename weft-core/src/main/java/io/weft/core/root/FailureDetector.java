@@ -3,7 +3,10 @@ package io.weft.core.root;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.context.RackRule;
+import io.weft.core.host.Steps;
 import io.weft.core.membership.MemberMessages.Accuse;
+import io.weft.core.membership.MemberMessages.DeclareAllDead;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.membership.MemberMessages.Heard;
 import io.weft.core.membership.Pinger;
@@ -11,8 +14,11 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.SlowNodes;
 import io.weft.core.view.Tree;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +31,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +46,9 @@ import org.slf4j.LoggerFactory;
  * longer silence: an owner that only the leader cannot reach is of no use either. Before it comes to that, the
  * {@link SlowNodeDetector} has the leader hand over if the fault is more likely its own. A leader that passes barriers but
  * cannot connect to a majority of the voters knows that it is, so its word alone is not enough, and it hands over.
+ *
+ * <p>Verdicts go in rounds, one at a time. The case against a silent node must stand for as long as the {@link Remedies} ask. If no publisher waits for
+ * the verdict, that includes the time of a round: clients and writers leave such a node by themselves, and among many nodes some always pause.
  */
 final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -50,27 +61,30 @@ final class FailureDetector {
     private final Counter deaths;
     private final Pinger pinger;
     private final OncePerTurn judge;
+    private final Remedies remedies;
     private final ShardFailover shardFailover;
 
     /** The latest report of each watcher that has something to report. */
     private final Map<Integer, Accuse> reports = new TreeMap<>();
 
     private final Map<Long, Member> upByIncarnation = new HashMap<>();
-    /** Incarnations whose verdict has not been applied yet. */
-    private final Set<Long> condemned = new HashSet<>();
+
+    /** By incarnation: since when the evidence has been enough. */
+    private final Map<Long, Long> provenNs = new HashMap<>();
 
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private long timeoutNs;
     private Loop.@Nullable Timer ticks;
     private boolean judging;
 
-    FailureDetector(Leadership leadership, RootState state, Consensus consensus, long timeoutNs, Counter deaths) {
+    FailureDetector(LeaderTerm leadership, RootState state, Consensus consensus, long timeoutNs, Counter deaths) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.state = state;
         this.consensus = consensus;
         this.timeoutNs = timeoutNs;
         this.deaths = deaths;
+        this.remedies = leadership.remedies();
         this.judge = new OncePerTurn(loop, this::judge);
         this.pinger = new Pinger(loop, consensus.leader(), timeoutNs, judge::request, (member, leaderTerm) -> {});
         this.shardFailover = new ShardFailover(leadership, state, consensus, pinger);
@@ -129,8 +143,12 @@ final class FailureDetector {
 
     private void tick() {
         ClusterView view = state.view();
-        Stream<Integer> important = Stream.concat(
-                shardFailover.nodesToWatch(), consensus.voters().stream().map(Voter::node));
+        Stream<Integer> important = Stream.of(
+                        shardFailover.nodesToWatch(),
+                        consensus.voters().stream().map(Voter::node),
+                        remedies.suspects())
+                .flatMap(nodes -> nodes);
+        remedies.onPinged(member -> member.up() && pinger.hasAnswered(member.incarnation()));
         Stream<Member> accused = reports.values().stream()
                 .flatMap(report -> report.silent().stream())
                 .map(up()::get);
@@ -148,7 +166,7 @@ final class FailureDetector {
             members = state.view().members();
             upByIncarnation.clear();
             members.values().stream()
-                    .filter(member -> member.up() && !condemned.contains(member.incarnation()))
+                    .filter(Member::up)
                     .forEach(member -> upByIncarnation.put(member.incarnation(), member));
         }
         return upByIncarnation;
@@ -156,7 +174,7 @@ final class FailureDetector {
 
     /** A leader that was cut off finds everybody silent. The barrier keeps it from acting on that when it is back. */
     private void judge() {
-        if (judging || !leadership.isActive() || verdicts(true).isEmpty()) {
+        if (judging || !leadership.isActive() || due(verdicts(true)).isEmpty()) {
             return;
         }
         judging = true;
@@ -165,7 +183,7 @@ final class FailureDetector {
             judging = false;
             if (inTouch && loop.nowNs() - askedNs < timeoutNs) {
                 boolean isSound = connectsToMostVoters();
-                verdicts(isSound).forEach(this::condemn);
+                condemn(due(verdicts(isSound)));
                 if (!isSound && !pinger.silentLong().isEmpty()) {
                     handOver();
                 }
@@ -231,23 +249,76 @@ final class FailureDetector {
         return dead;
     }
 
-    private void condemn(Member member, Set<Integer> witnesses) {
-        upByIncarnation.remove(member.incarnation());
-        condemned.add(member.incarnation());
-        leadership.submit(
-                new DeclareDead(member.id(), member.incarnation()),
+    /** The verdicts of the next round, or none if it is not time for one. */
+    private Map<Member, Set<Integer>> due(Map<Member, Set<Integer>> proven) {
+        long nowNs = loop.nowNs();
+        provenNs.keySet()
+                .retainAll(proven.keySet().stream().map(Member::incarnation).collect(Collectors.toSet()));
+        proven.keySet().forEach(member -> provenNs.putIfAbsent(member.incarnation(), nowNs));
+        if (proven.isEmpty()) {
+            return proven;
+        }
+        Predicate<Member> isAwaited = awaited(proven.keySet());
+        proven.keySet()
+                .removeIf(member -> !pinger.isRefused(member.incarnation())
+                        && provenForNs(member)
+                                < Math.max(remedies.patienceNs(), isAwaited.test(member) ? 0 : remedies.roundNs()));
+        return remedies.mayBeginRound() || proven.keySet().stream().anyMatch(isAwaited) ? proven : Map.of();
+    }
+
+    private long provenForNs(Member accused) {
+        return loop.nowNs() - provenNs.getOrDefault(accused.incarnation(), loop.nowNs());
+    }
+
+    /** Those for whose verdict publishers wait, or may soon: the shards' nodes, and a rack that every segment must use while it counts. */
+    private Predicate<Member> awaited(Set<Member> accused) {
+        ClusterView view = state.view();
+        if (remedies.roundNs() == 0) {
+            return member -> true;
+        }
+        ClusterView after = view;
+        for (Member member : accused) {
+            after = after.with(new ViewChange.MemberSet(member.with(member.incarnation(), false, false)));
+        }
+        int copies = state.faults() + 1;
+        boolean isRackNeeded = RackRule.twoCount(view, copies) && !RackRule.twoCount(after, copies);
+        return member -> isRackNeeded
+                || view.shards().stream()
+                        .anyMatch(shard -> shard.node() == member.id() || shard.standby() == member.id());
+    }
+
+    private void condemn(Map<Member, Set<Integer>> round) {
+        List<DeclareDead> verdicts = round.keySet().stream()
+                .map(member -> new DeclareDead(member.id(), member.incarnation()))
+                .toList();
+        if (verdicts.isEmpty()) {
+            return;
+        }
+        Map<Integer, Long> silentForNs = round.keySet().stream()
+                .filter(member -> !pinger.isRefused(member.incarnation()))
+                .collect(Collectors.toMap(Member::id, this::provenForNs));
+        List<? extends Request<Done>> commands =
+                state.view().hasFormat(7) ? List.of(new DeclareAllDead(verdicts)) : verdicts;
+        judging = true;
+        Steps.await(
+                loop,
+                Steps.all(commands.stream().map(leadership::commit).toList()),
                 done -> {
-                    condemned.remove(member.incarnation());
-                    deaths.increment();
-                    LOG.warn(
-                            "Declared node {} at {} dead, because it does not answer the nodes {}",
-                            member.id(),
-                            member.address(),
-                            witnesses);
+                    judging = false;
+                    remedies.onRound();
+                    silentForNs.forEach(remedies::onRoundAgainst);
+                    round.forEach(this::report);
+                    judge.request();
                 },
-                failure -> {
-                    condemned.remove(member.incarnation());
-                    members = ClusterView.EMPTY.members();
-                });
+                failure -> judging = false);
+    }
+
+    private void report(Member dead, Set<Integer> witnesses) {
+        deaths.increment();
+        LOG.warn(
+                "Declared node {} at {} dead, because it does not answer the nodes {}",
+                dead.id(),
+                dead.address(),
+                witnesses);
     }
 }

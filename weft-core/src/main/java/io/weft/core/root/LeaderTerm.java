@@ -51,6 +51,7 @@ final class LeaderTerm implements Leadership {
     private final OncePerTurn flush;
     private final Pacer pacer;
     private final OncePerTurn viewChanged;
+    private final Remedies remedies;
     private final Proposal checked = new Proposal();
     /** The bytes of the queued slices, as their shards sent them. */
     private final ByteBuf proposals = Unpooled.buffer();
@@ -82,6 +83,16 @@ final class LeaderTerm implements Leadership {
         this.viewChanged =
                 new OncePerTurn(loop, () -> List.copyOf(viewListeners).forEach(Runnable::run));
         this.nextEntryId = loop.random().nextLong(1, Long.MAX_VALUE / 2);
+        this.remedies = new Remedies(this, state, consensus);
+    }
+
+    Remedies remedies() {
+        return remedies;
+    }
+
+    @Override
+    public long heldBackNs() {
+        return remedies.heldBackNs();
     }
 
     /** Borrows an encoded {@link Propose}. */

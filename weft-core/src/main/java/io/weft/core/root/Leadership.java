@@ -33,6 +33,11 @@ public interface Leadership {
     /** {@code onDone} gets true if this node still led, and held all that was committed, at some time after the call. */
     void barrier(Consumer<Boolean> onDone);
 
+    /** How much longer than usual costly work that can wait should do so, because the leader's recent remedies were in vain. */
+    default long heldBackNs() {
+        return 0;
+    }
+
     /** Runs a task again and again until this leader term ends. */
     default void every(long periodNs, Runnable task) {
         onEnd(loop().every(periodNs, task)::cancel);

@@ -7,6 +7,7 @@ import io.weft.core.history.LeaderTerms;
 import io.weft.core.history.Rollback;
 import io.weft.core.history.TermStart;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.membership.MemberMessages.DeclareAllDead;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.membership.MemberMessages.Depart;
 import io.weft.core.membership.MemberMessages.DrainBeside;
@@ -121,7 +122,8 @@ final class Members implements RootPart {
                 pass -> beginLeaderTerm(
                         pass.node, Math.max(pass.leaderTerm, machine.view().leaderTerm())));
         requests.command(Join.class, this::join);
-        requests.command(DeclareDead.class, this::declareDead);
+        requests.command(DeclareDead.class, verdict -> declareDead(List.of(verdict)));
+        requests.command(DeclareAllDead.class, round -> declareDead(round.verdicts()));
         requests.command(Depart.class, this::depart);
         requests.command(Drain.class, command -> drain(command, List.of()));
         requests.command(DrainBeside.class, command -> drain(new Drain(command.node(), true), command.barred()));
@@ -272,7 +274,7 @@ final class Members implements RootPart {
                 && known.incarnation() > node.incarnation();
         if (!isRepeat) {
             if (known != null) {
-                end(known);
+                end(List.of(known));
             }
             Member joined = node.with(++lastIncarnation, true, isDrained(node.id()));
             notes.put(node.id(), new Note(node.id(), join.process(), joined.draining()));
@@ -317,10 +319,12 @@ final class Members implements RootPart {
         }
     }
 
-    private Done declareDead(DeclareDead command) {
-        if (machine.view().isUp(command.node(), command.incarnation())) {
-            end(member(command.node()));
-        }
+    private Done declareDead(List<DeclareDead> verdicts) {
+        end(verdicts.stream()
+                .filter(verdict -> machine.view().isUp(verdict.node(), verdict.incarnation()))
+                .distinct()
+                .map(verdict -> member(verdict.node()))
+                .toList());
         return new Done();
     }
 
@@ -345,14 +349,17 @@ final class Members implements RootPart {
 
     /** Ends every incarnation, so that nothing of the nodes' present shards and segments counts. */
     void endAll() {
-        machine.view().members().values().forEach(this::end);
+        machine.view().members().values().forEach(member -> end(List.of(member)));
     }
 
-    private void end(Member member) {
-        if (member.up()) {
-            Member lost = member.with(member.incarnation(), false, isDrained(member.id()));
-            machine.change(new ViewChange.MemberSet(lost));
-            machine.parts().forEach(part -> part.onMemberLost(lost));
+    private void end(List<Member> members) {
+        List<Member> lost = members.stream()
+                .filter(Member::up)
+                .map(member -> member.with(member.incarnation(), false, isDrained(member.id())))
+                .toList();
+        if (!lost.isEmpty()) {
+            lost.forEach(member -> machine.change(new ViewChange.MemberSet(member)));
+            machine.parts().forEach(part -> part.onMembersLost(lost));
         }
     }
 

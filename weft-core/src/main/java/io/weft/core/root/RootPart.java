@@ -66,8 +66,8 @@ public interface RootPart {
     /** Runs for each epoch, after its slices. A change of generation or of a topic makes an epoch with no slices. It is borrowed. */
     default void onEpoch(Epoch epoch) {}
 
-    /** Runs once for each incarnation, when it has been declared dead, replaced by a new one, or removed. */
-    default void onMemberLost(Member lost) {}
+    /** Runs once for each incarnation, when it has been declared dead, replaced by a new one, or removed. The view has all of them as down. */
+    default void onMembersLost(List<Member> lost) {}
 
     /** Runs after a node has been given a new incarnation. */
     default void onMemberJoined(Member joined) {}

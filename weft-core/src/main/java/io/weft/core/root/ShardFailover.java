@@ -8,8 +8,6 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.SlowNodes;
-import io.weft.protocol.time.Times;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,26 +18,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a shard to its standby on the leader's mere suspicion, well before the {@link FailureDetector} has a verdict. A wrong
  * suspicion costs much less than a wrong verdict: the node keeps its incarnation and its segments, and the {@link
- * ShardPlanner} balances the shards again. Each recent suspect that has not been found dead makes the next suspicion wait
- * longer, so a cluster that is only busy is not made busier by moves. While the lead churns, only a verdict moves a shard.
+ * ShardPlanner} balances the shards again. Each move in vain makes the {@link Remedies} more patient, so a cluster that is only busy is not
+ * made busier by moves.
  */
 final class ShardFailover {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFailover.class);
-
-    /** Of one shard, within that memory. */
-    private static final int MOST_MOVES_IN_VAIN = 2;
 
     private final Leadership leadership;
     private final RootState state;
     private final Consensus consensus;
     private final Pinger pinger;
+    private final Remedies remedies;
     private final Standbys standbys;
 
     /** The generations whose move is on its way. */
     private final Set<Long> moving = new HashSet<>();
-
-    /** The shards that were moved of late, as they were before. */
-    private final List<ShardInfo> moved = new ArrayList<>();
 
     /**
      * The owners in the last leader's rack that have not answered this one. They may have been lost with it, so they get no time to connect. Nor
@@ -47,16 +40,17 @@ final class ShardFailover {
      */
     private final Set<Long> besideLastLeader = new HashSet<>();
 
-    ShardFailover(Leadership leadership, RootState state, Consensus consensus, Pinger pinger) {
+    ShardFailover(LeaderTerm leadership, RootState state, Consensus consensus, Pinger pinger) {
         this.consensus = consensus;
         this.leadership = leadership;
         this.state = state;
         this.pinger = pinger;
+        this.remedies = leadership.remedies();
         this.standbys = new Standbys(leadership, state);
         leadership.onViewChange(this::relieveSlowOwners);
     }
 
-    /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
+    /** The election is evidence enough, unless elections have not been helping. A leader that stops in good order has no shards left by then. */
     void relieveLastLeader() {
         ClusterView view = state.view();
         Member last = view.members().get(view.leader());
@@ -68,8 +62,11 @@ final class ShardFailover {
         }
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
-            if (shard.node() == view.leader() && shard.node() != consensus.leader() && standby != null) {
-                move(shard, standby, "has lost the lead");
+            if (shard.node() == view.leader()
+                    && shard.node() != consensus.leader()
+                    && standby != null
+                    && remedies.patienceNs() == 0) {
+                move(shard, standby, "has lost the lead", remedies::onRound);
             }
         }
     }
@@ -96,28 +93,19 @@ final class ShardFailover {
      */
     private void relieveSuspects() {
         ClusterView view = state.view();
-        List<ShardInfo> inVain = moved.stream()
-                .filter(shard -> view.isUp(shard.node(), shard.incarnation()))
-                .toList();
-        int wrongSuspects =
-                (int) inVain.stream().map(ShardInfo::node).distinct().count();
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
-            if (isSuspect(shard, wrongSuspects)
-                    && inVain.stream()
-                                    .filter(earlier -> earlier.id() == shard.id())
-                                    .count()
-                            < MOST_MOVES_IN_VAIN
+            if (isSuspect(shard, remedies.patienceNs())
                     && standby != null
                     && (standbys.isWarm(shard) || besideLastLeader.contains(shard.incarnation()))
                     && pinger.hasAnswered(standby.incarnation())) {
-                move(shard, standby, "is silent");
+                move(shard, standby, "is silent", () -> remedies.onRoundAgainst(shard.node(), remedies.patienceNs()));
             }
         }
     }
 
-    private boolean isSuspect(ShardInfo shard, int morePings) {
-        return pinger.isSuspect(shard.incarnation(), morePings, besideLastLeader.contains(shard.incarnation()) ? 0 : 2);
+    private boolean isSuspect(ShardInfo shard, long longerNs) {
+        return pinger.isSuspect(shard.incarnation(), longerNs, besideLastLeader.contains(shard.incarnation()) ? 0 : 2);
     }
 
     /** Those of a slow leader move with the lead, and those whose standby is cold are left to the planner. */
@@ -129,22 +117,22 @@ final class ShardFailover {
             if (slow.nodes().contains(shard.node())
                     && shard.node() != view.leader()
                     && standby != null
+                    && remedies.patienceNs() < Remedies.DISTRUSTING_NS
                     && standbys.isWarm(shard)) {
-                move(shard, standby, "is listed as slow");
+                move(shard, standby, "is listed as slow", remedies::onRound);
             }
         }
     }
 
-    private void move(ShardInfo shard, Member standby, String reason) {
-        if (!consensus.isChurning() && moving.add(shard.generation())) {
+    private void move(ShardInfo shard, Member standby, String reason, Runnable onMoved) {
+        if (moving.add(shard.generation())) {
             Slot slot =
                     new Slot(shard.id(), shard.firstBucket(), shard.endBucket(), standby.id(), standby.incarnation());
             leadership.submit(
                     new Rearrange(List.of(shard.generation()), List.of(slot)),
                     done -> {
                         moving.remove(shard.generation());
-                        moved.add(shard);
-                        leadership.loop().schedule(Times.RECENT_FAILURE_NS, () -> moved.remove(shard));
+                        onMoved.run();
                         LOG.info("Moved shard {} to its standby, because node {} {}", shard.id(), shard.node(), reason);
                     },
                     failure -> moving.remove(shard.generation()));

@@ -5,14 +5,11 @@ import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
-import io.weft.core.view.ShardInfo;
-import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.time.Times;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -32,12 +29,6 @@ final class ShardPlanner {
     /** How long a node must have been up to be balanced onto, and how long the first shards wait for nodes. */
     private static final long STEADY_NS = 2_000_000_000L;
 
-    /** After a failover nothing is balanced for {@link #STEADY_NS}, and for up to this long if more of them follow. */
-    private static final long MOST_CALM_NS = 32_000_000_000L;
-
-    /** A restart changes the shards in a burst of entries, as the nodes join. Only so many of those count. */
-    private static final int MOST_FAILOVERS_IN_BURST = 2;
-
     /** The epoch that new owners must reach moves on this often, so that warm means close behind the tail. */
     private static final long MARK_NS = 300_000_000L;
 
@@ -52,13 +43,9 @@ final class ShardPlanner {
     private final int firstShards;
     private final GatherPolicy policy;
     private final long leadingSinceNs;
-    private final Backoff calm = new Backoff(STEADY_NS, MOST_CALM_NS);
+    private final Remedies remedies;
     private Map<Long, Long> upSinceNs = Map.of();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
-    private List<Long> generations;
-    private long calmUntilNs;
-    private long burstEndNs = Long.MIN_VALUE;
-    private int failoversInBurst;
     private boolean busy;
 
     private enum Purpose {
@@ -68,7 +55,7 @@ final class ShardPlanner {
     }
 
     ShardPlanner(
-            Leadership leadership,
+            LeaderTerm leadership,
             RootState state,
             Shards shards,
             Consensus consensus,
@@ -82,8 +69,7 @@ final class ShardPlanner {
         this.firstShards = firstShards;
         this.policy = policy;
         this.leadingSinceNs = loop.nowNs();
-        this.generations = generations(state.view());
-        this.calmUntilNs = loop.nowNs();
+        this.remedies = leadership.remedies();
     }
 
     void start() {
@@ -105,7 +91,6 @@ final class ShardPlanner {
         if (busy || !leadership.isActive() || (view.shards().isEmpty() && awaitsMoreNodes(view))) {
             return;
         }
-        noteFailover(view);
         int wanted = shards.wanted() == 0 ? Math.min(firstShards, shards.capacity()) : shards.wanted();
         ShardPlan plan = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of);
         Member host = policy.host(view, consensus.leader(), wanted);
@@ -138,31 +123,8 @@ final class ShardPlanner {
         }
     }
 
-    /** Publishers need the time to catch up, and a move that suspicion undoes again helps nobody. */
-    private void noteFailover(ClusterView view) {
-        if (!generations(view).equals(generations)) {
-            generations = generations(view);
-            if (loop.nowNs() >= burstEndNs) {
-                burstEndNs = loop.nowNs() + Times.SLOW_TICK_NS;
-                failoversInBurst = 0;
-            }
-            if (++failoversInBurst > MOST_FAILOVERS_IN_BURST) {
-                return;
-            }
-            if (loop.nowNs() - calmUntilNs >= calm.peekNs() / 2) {
-                calm.reset();
-            }
-            calmUntilNs = loop.nowNs() + calm.nextNs();
-        }
-    }
-
-    private static List<Long> generations(ClusterView view) {
-        return view.shards().stream().map(ShardInfo::generation).toList();
-    }
-
     private boolean isSteady(Member member) {
-        return loop.nowNs() >= calmUntilNs
-                && !consensus.isChurning()
+        return remedies.isCalm()
                 && loop.nowNs() - upSinceNs.getOrDefault(member.incarnation(), loop.nowNs()) >= STEADY_NS;
     }
 
@@ -223,7 +185,7 @@ final class ShardPlanner {
 
         private boolean isStillPossible(ClusterView view) {
             return step.slots().stream().allMatch(slot -> view.isUp(slot.node(), slot.incarnation()))
-                    && generations(view).containsAll(step.generations());
+                    && Remedies.generations(view).containsAll(step.generations());
         }
 
         private void onAnswer(boolean warm) {
@@ -235,7 +197,7 @@ final class ShardPlanner {
             if (allWarm || (isLate && required)) {
                 commit();
             } else if (isLate) {
-                calmUntilNs = loop.nowNs() + calm.nextNs();
+                remedies.onInVain(deadlineNs - WARMING_NS);
                 drop();
             } else {
                 loop.schedule(Times.FAST_POLL_NS, this::ask);
@@ -261,7 +223,7 @@ final class ShardPlanner {
                                     step.slots().size(),
                                     firstShards);
                         }
-                        generations = generations(state.view());
+                        remedies.onPlanned();
                         busy = false;
                         plan();
                     },

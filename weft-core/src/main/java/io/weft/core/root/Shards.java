@@ -242,8 +242,8 @@ final class Shards implements RootPart {
     }
 
     @Override
-    public void onMemberLost(Member lost) {
-        pins.values().removeIf(pin -> pin.node() == lost.id());
+    public void onMembersLost(List<Member> lost) {
+        lost.forEach(member -> pins.values().removeIf(pin -> pin.node() == member.id()));
         adoptOrphans();
         chooseStandbys(null);
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
  * by being found quick, after a wait that doubles with each finding. It yields its place sooner to one that has proved able to bear its work, or
- * that cannot dial. While the lead churns, only the latter counts. Disks are not measured, since no commit needs a given one.
+ * that cannot dial. While the {@link Remedies} heed no slowness, only the latter counts. Disks are not measured, since no commit needs a given one.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -61,15 +62,18 @@ final class SlowNodeDetector {
     private final Consensus consensus;
     private final FailureDetector failureDetector;
     private final Stalls stalls;
+    private final Remedies remedies;
     private final Counter findings;
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
     private final DialCheck dials;
     private final ListenerCheck listeners;
-    private final Backoff handOvers = new Backoff(Times.HOUSEKEEPING_NS, LONGEST_WAIT_NS);
     private final Backoff disputes = new Backoff(Times.HOUSEKEEPING_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
     private List<Integer> culprits = List.of();
+
+    /** By incarnation: since when every round of measuring has found it slow. That must last as long as its remedy would. */
+    private final Map<Long, Long> slowSinceNs = new TreeMap<>();
 
     /** For how long this leader has been hearing most voters and all owners in time, and its longest such spell since the list changed. */
     private long calmNs;
@@ -85,13 +89,13 @@ final class SlowNodeDetector {
     private boolean measuring;
     private long measuredNs;
     private long listedNs;
-    private long nextHandOverNs;
+    private boolean hasTriedHandOver;
 
     /** The leader's own delay to a member: its moving average, and for how many ticks it has been far above that. */
     private record Trend(long usualNs, int lateTicks) {}
 
     SlowNodeDetector(
-            Leadership leadership,
+            LeaderTerm leadership,
             Cluster cluster,
             RootMachine state,
             Consensus consensus,
@@ -99,6 +103,7 @@ final class SlowNodeDetector {
             Stalls stalls,
             Host host) {
         this.stalls = stalls;
+        this.remedies = leadership.remedies();
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.cluster = cluster;
@@ -116,7 +121,6 @@ final class SlowNodeDetector {
         this.dials = new DialCheck(loop, trips, listeners::onChecked);
         this.measuredNs = loop.nowNs();
         this.listedNs = loop.nowNs();
-        this.nextHandOverNs = loop.nowNs();
     }
 
     void start() {
@@ -149,11 +153,12 @@ final class SlowNodeDetector {
             handOverIfListed(slow, member -> true);
         }
         boolean isRoutineDue = loop.nowNs() - measuredNs > FIRST_WAIT_NS;
-        List<Long> suspects = trends.entrySet().stream()
+        Stream<Long> late = trends.entrySet().stream()
                 .filter(trend ->
                         trend.getValue().lateTicks >= 2 || (isRoutineDue && trend.getValue().usualNs > noiseNs))
-                .map(Map.Entry::getKey)
-                .toList();
+                .map(Map.Entry::getKey);
+        List<Long> suspects =
+                Stream.concat(late, slowSinceNs.keySet().stream()).distinct().toList();
         boolean isReviewDue = isRoutineDue && slow.findings() > 0 && hasWaited(slow);
         if (!measuring
                 && (!suspects.isEmpty()
@@ -329,13 +334,18 @@ final class SlowNodeDetector {
             Stream<Long> inCharge = Stream.concat(
                     Stream.of(self),
                     state.view().shards().stream().map(ShardInfo::incarnation).filter(suspects::contains));
+            List<Long> slow = inCharge.filter(reports::isSlow)
+                    .filter(unlisted::containsKey)
+                    .toList();
             List<Member> found = Stream.of(
-                            inCharge.filter(reports::isSlow),
+                            slow.stream()
+                                    .filter(node -> loop.nowNs() - slowSinceNs.getOrDefault(node, loop.nowNs())
+                                            >= remedies.roundNs()),
                             cutOff.stream(),
                             up(stalls.culprits(before.nodes()).stream()).map(Member::incarnation),
                             dials.failing().stream().sorted())
                     .flatMap(nodes -> nodes)
-                    .filter(node -> !consensus.isChurning() || dials.failing().contains(node))
+                    .filter(node -> remedies.heedsSlowness() || dials.failing().contains(node))
                     .distinct()
                     .map(unlisted::get)
                     .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
@@ -344,6 +354,9 @@ final class SlowNodeDetector {
                     || (!found.isEmpty() && (due || reports.brokenLinks().isEmpty()));
             if (ended) {
                 measuredNs = loop.nowNs();
+                slowSinceNs.keySet().retainAll(slow);
+                slow.forEach(node -> slowSinceNs.putIfAbsent(node, measuredNs));
+                slowSinceNs.values().removeIf(sinceNs -> measuredNs - sinceNs >= remedies.roundNs());
                 conclude(before, found);
             }
         }
@@ -397,13 +410,21 @@ final class SlowNodeDetector {
     }
 
     private void handOverIfListed(SlowNodes slow, Predicate<Member> isFit) {
-        boolean mayHelp = !consensus.isChurning() || !canDial(cluster.self());
-        if (mayHelp && slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
-            nextHandOverNs = loop.nowNs() + handOvers.nextNs();
-            consensus.handOver(
-                    node -> up(Stream.of(node))
-                            .anyMatch(isFit.and(member -> !slow.includes(member) && canDial(member))),
-                    done -> {});
+        boolean mayHelp = remedies.heedsSlowness() || !canDial(cluster.self());
+        IntPredicate isHeir =
+                node -> up(Stream.of(node)).anyMatch(isFit.and(member -> !slow.includes(member) && canDial(member)));
+        if (mayHelp
+                && slow.includes(cluster.self())
+                && (!hasTriedHandOver || remedies.isCalm())
+                && voterIds().anyMatch(isHeir::test)) {
+            hasTriedHandOver = true;
+            remedies.onRound();
+            long begunNs = loop.nowNs();
+            consensus.handOver(isHeir, done -> {
+                if (!done) {
+                    remedies.onInVain(begunNs);
+                }
+            });
         }
     }
 

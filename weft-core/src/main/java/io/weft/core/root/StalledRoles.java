@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * are refused, never confirms, and would so hide the very loss that holds it up. A new generation counts as a confirmation, so it gets one on the same
  * node. One that is only slow to load must then reach a later epoch, so the time that it is given doubles.
  *
- * <p>While processors are short, both get as much more time as a silent leader does.
+ * <p>While processors are short, both get as much more time as a silent leader does. A shard also gets the patience of the {@link Remedies}.
  */
 final class StalledRoles {
     private static final int MOST_DOUBLINGS = 4;
@@ -97,7 +97,12 @@ final class StalledRoles {
             int doublings = Math.min(MOST_DOUBLINGS, renewals.getOrDefault(shard.id(), 0));
             long patience = checksIn(Times.CALL_NS + Times.SHORT_CALL_NS) << doublings;
             int stalled = generations.check(shard.generation(), Progress.moving(slices, isHeldUp));
-            if (stalled > patience + checksIn(consensus.starvedNs()) && stalled % (patience + 1) == 0) {
+            if (stalled
+                            > patience
+                                    + checksIn(Math.max(
+                                            consensus.starvedNs(),
+                                            leadership.remedies().patienceNs()))
+                    && stalled % (patience + 1) == 0) {
                 leadership.submit(
                         new Shards.Rearrange(List.of(shard.generation()), List.of(Shards.Slot.of(shard))),
                         done -> renewals.merge(shard.id(), 1, Integer::sum),

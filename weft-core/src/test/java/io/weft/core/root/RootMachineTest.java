@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.Propose.Grant;
 import io.weft.core.epoch.SliceBody;
+import io.weft.core.membership.MemberMessages.DeclareAllDead;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.membership.MemberMessages.Depart;
 import io.weft.core.membership.MemberMessages.Join;
@@ -85,6 +86,26 @@ class RootMachineTest {
                 .extracting(RootMachineTest::code)
                 .containsOnly(Failure.Code.FENCED);
         assertThat(root.propose(slice(heir, 0, 1))).containsExactly(new Grant(heir.firstEpoch() + 1, 3));
+    }
+
+    @Test
+    void aShardDoesNotGoToAStandbyThatDiesInTheSameRound() {
+        ShardInfo old = root.shard(0);
+        DeclareDead owner = new DeclareDead(old.node(), old.incarnation());
+        Member standby = root.machine.view().members().get(old.standby());
+        long orphans = root.machine.view().shards().stream()
+                .filter(shard -> shard.node() == old.node() || shard.node() == standby.id())
+                .count();
+        long last = root.machine.view().shards().stream()
+                .mapToLong(ShardInfo::generation)
+                .max()
+                .orElseThrow();
+
+        root.apply(new DeclareAllDead(List.of(owner, new DeclareDead(standby.id(), standby.incarnation()), owner)));
+
+        assertThat(root.machine.view().shards())
+                .allMatch(shard -> root.machine.view().isUp(shard.node(), shard.incarnation()))
+                .allMatch(shard -> shard.generation() <= last + orphans);
     }
 
     @Test

@@ -131,7 +131,10 @@ public final class Session implements Receiver {
 
     /** The same for a notice that goes to many, and that {@link Wire#toBytes} has encoded once. */
     public void tell(Class<? extends Record> type, byte[] encoded) {
-        connection.send(connection.frame(FrameType.NOTICE, Integer.BYTES + encoded.length).writeInt(Wire.tag(type)).writeBytes(encoded));
+        connection.send(connection
+                .frame(FrameType.NOTICE, Integer.BYTES + encoded.length)
+                .writeInt(Wire.tag(type))
+                .writeBytes(encoded));
     }
 
     /** Closes the connection. Open calls fail and the routes hear of it, in a later task. */

@@ -4,14 +4,18 @@ import static java.time.Duration.ofMillis;
 
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.WorkCosts;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Has so many {@link BusyRacks} brokers lose a rack and then the leader, and prints each half second. With {@code -Dweft.measured=N}, every task is also
- * charged N times what it really takes, and the loops' real times are printed.
+ * charged N times what it really takes, and the loops' real times are printed. With {@code -Dweft.silent=true} they lose power.
  */
 public final class LostRackBenchmark {
     private static final double MEASURED = Double.parseDouble(System.getProperty("weft.measured", "0"));
+
+    private static final Consumer<SimMachine> FAULT =
+            Boolean.getBoolean("weft.silent") ? SimMachine::cutPower : SimMachine::kill;
 
     private LostRackBenchmark() {}
 
@@ -20,9 +24,9 @@ public final class LostRackBenchmark {
         racks.start(WorkCosts.USUAL.withMeasured(MEASURED));
         racks.setShare(Double.parseDouble(System.getProperty("weft.share", "1")));
         run(racks, "steady", 8);
-        racks.rack().forEach(SimMachine::kill);
+        racks.rack().forEach(FAULT);
         long rackMs = run(racks, "a rack is lost", 16);
-        racks.leader().kill();
+        FAULT.accept(racks.leader());
         long leaderMs = run(racks, "the leader is lost", 6);
         racks.finish();
         System.out.printf("Publishers stalled for %d ms, and then for %d ms%n", rackMs, leaderMs);

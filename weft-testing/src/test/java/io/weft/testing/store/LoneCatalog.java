@@ -85,7 +85,7 @@ public final class LoneCatalog implements RootState, Requests {
         Member member = view.members().get(node);
         if (member != null && member.up()) {
             set(changed(member, false, member.draining()));
-            catalog.onMemberLost(member);
+            catalog.onMembersLost(List.of(member));
         }
     }
 
