@@ -4,6 +4,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.RequestWindow;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * With a filter, the index leaves out the entries that tags rule out, and the replicas select from the other batches.
  *
  * <p>It cuts no window while those that are being fetched or are unreleased fill its buffer. While all loops are busy,
- * perhaps with other readers, it keeps to one window at a time, and its windows grow instead.
+ * perhaps with other readers, it keeps to one window at a time, and its windows grow instead. While most of its fetches queue, it asks for no
+ * more than a {@link RequestWindow}. More would only queue at replicas that were chosen long before, and leave them in bursts that publishers feel.
  *
  * <p>In a node, each window also draws on a share of its memory. The reader's next window waits its turn there, and those
  * further ahead are fetched only while there is memory to spare.
@@ -39,12 +41,6 @@ public final class Assembler implements ChunkSource {
     /** Each byte that is released lets it read so many more ahead. */
     private static final int GROWTH = 7;
 
-    /**
-     * Unless its window took so many ticks longer than two round trips. More would then only queue, at replicas that were chosen
-     * long before, while others may have become free.
-     */
-    private static final int QUEUED = 5;
-
     /** Below this, a loop takes one more window sooner than another loop could be woken for it. */
     private static final int IDLE_BYTES = 256 << 10;
 
@@ -58,6 +54,7 @@ public final class Assembler implements ChunkSource {
     private final Listener listener;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final Queue<Pending> released = new ConcurrentLinkedQueue<>();
+    private final RequestWindow requests;
     private final OncePerTurn cutting;
     private final EntryFollower entries;
     private final PushedRecords ahead;
@@ -78,9 +75,10 @@ public final class Assembler implements ChunkSource {
     private long aheadBytes;
     private long probedPosition;
     private long ticks;
-    private long quickestTicks = Integer.MAX_VALUE;
     private int stalledTicks;
     private int unheardTicks;
+    private boolean atTail;
+    private boolean queues = true;
     private boolean allCut = true;
     private boolean asking = true;
     private boolean closed;
@@ -121,6 +119,7 @@ public final class Assembler implements ChunkSource {
         this.cutPosition = from;
         this.probedPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
+        this.requests = new RequestWindow(bufferBytes);
         this.ahead = new PushedRecords(pushedBytes, filter != null);
         this.pushes = new Pushes(workers, filter, ahead);
         this.filter = filter;
@@ -227,9 +226,7 @@ public final class Assembler implements ChunkSource {
 
     private void takeReleased() {
         for (Pending window = released.poll(); window != null; window = released.poll()) {
-            if (window.tookTicks <= 2 * quickestTicks + QUEUED) {
-                aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * window.chargedBytes);
-            }
+            aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * window.chargedBytes);
             window.charge(0);
         }
     }
@@ -238,13 +235,12 @@ public final class Assembler implements ChunkSource {
         takeReleased();
         while (asking && !closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
-            if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
+            if (!pending.isEmpty() && (load(worker) >= BUSY_BYTES || (queues && !requests.hasRoom()))) {
                 break;
             }
-            FetchWindow window = unstarted != null
-                    ? unstarted
-                    : entries.take(cutPosition, reachedPosition(), (int)
-                            Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
+            FetchWindow window =
+                    unstarted != null ? unstarted : entries.take(cutPosition, reachedPosition(), windowBytes());
+            atTail = window.isAtTail();
             cutPosition = window.endPosition();
             unstarted = window;
             if (!takeMemory(window)) {
@@ -261,6 +257,11 @@ public final class Assembler implements ChunkSource {
         if (failure != null && !closed && pending.isEmpty() && !hasWork()) {
             fail(failure);
         }
+    }
+
+    private int windowBytes() {
+        long allBytes = atTail ? aheadBytes : Math.min(aheadBytes, requests.limitBytes());
+        return (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, allBytes / 8));
     }
 
     private long reachedPosition() {
@@ -342,7 +343,7 @@ public final class Assembler implements ChunkSource {
         private final FetchWindow window;
         private final int worker;
         private final long cutAtTick = ticks;
-        private long tookTicks;
+        private final RequestWindow.@Nullable Slot slot;
         private int loadBytes;
         private int chargedBytes;
         private @Nullable ReadChunk chunk;
@@ -351,6 +352,7 @@ public final class Assembler implements ChunkSource {
         Pending(FetchWindow window, int worker) {
             this.window = window;
             this.worker = worker;
+            this.slot = window.isAtTail() ? null : requests.begin(window.bytes(), loop.nowNs());
             chargedBytes = cost(window);
             heldBytes += chargedBytes;
         }
@@ -411,10 +413,13 @@ public final class Assembler implements ChunkSource {
         }
 
         private void finish(@Nullable ReadChunk fetched, @Nullable Failure cause) {
+            if (slot != null) {
+                slot.onAnswer(window.bytes(), loop.nowNs());
+                slot.end();
+            }
+            queues = window.wasQueued();
             setLoad(0);
             charge(window.fetchedBytes() + WINDOW_OVERHEAD_BYTES);
-            tookTicks = ticks - cutAtTick;
-            quickestTicks = Math.min(quickestTicks, tookTicks);
             chunk = fetched;
             failure = cause;
             if (closed) {

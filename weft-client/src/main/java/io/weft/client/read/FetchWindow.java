@@ -52,6 +52,7 @@ final class FetchWindow {
     private int gapBytesLeft;
     private int rangeBytes;
     private int unplaced;
+    private boolean wasQueued;
     private boolean over;
 
     FetchWindow(ByteBuf entries, int bytes, long firstEntryPosition, long from, long to, boolean atTail) {
@@ -66,6 +67,15 @@ final class FetchWindow {
     /** The size of the records that are wanted. Gaps can add twice as much again, plus one gap. */
     int bytes() {
         return bytes;
+    }
+
+    /** Whether answers took as long as under pacing when it ended. A few late ones do not count. */
+    boolean wasQueued() {
+        return wasQueued;
+    }
+
+    boolean isAtTail() {
+        return atTail;
     }
 
     long firstPosition() {
@@ -294,6 +304,7 @@ final class FetchWindow {
         private void finishIfWhole() {
             if (unplaced == 0 && !over) {
                 over = true;
+                wasQueued = context.fetcher().waitsLong();
                 if (filter != null) {
                     chunk.dropUnset();
                 }

@@ -14,7 +14,8 @@ final class TailWatch {
     /** Entries below the first of these are old. */
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
-    private boolean keepsUp;
+    /** One that begins at the tail has never been behind. */
+    private boolean keepsUp = true;
 
     private record Arrival(long position, long atNs) {}
 

@@ -1,7 +1,6 @@
 package io.weft.core.catalog;
 
 import io.weft.core.catalog.FreeSpace.Room;
-import io.weft.core.host.BackgroundBudget;
 import io.weft.core.view.Member;
 import io.weft.protocol.time.Times;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -24,6 +23,9 @@ import java.util.stream.Collectors;
  * The log is trimmed from its start, so a broker that had been filled first would have nothing old to give up, and its next byte would trim half of the log.
  */
 final class FullestPolicy {
+    /** A broker that writes less than this is taken to have headroom, unless it is pressed. */
+    private static final double LIGHT_BYTES_PER_S = 64 << 20;
+
     /** A broker is left out once it is ahead of its share by this fraction of its capacity, until it no longer is. */
     private static final int GAP_SHARE = 64;
 
@@ -60,8 +62,7 @@ final class FullestPolicy {
 
     SortedSet<Integer> choose(List<Room> rooms, Set<Integer> before) {
         int copies = copiesNow.getAsInt();
-        double brokersNeeded =
-                isHeavy() ? rooms.size() : Math.max(copies, bytesPerS / BackgroundBudget.LIGHT_BYTES_PER_S);
+        double brokersNeeded = isHeavy() ? rooms.size() : Math.max(copies, bytesPerS / LIGHT_BYTES_PER_S);
         ToDoubleFunction<Room> excess = room ->
                 ahead(room) - (before.contains(room.broker().id()) ? 0 : gap(room)) + Math.max(0, -room.bytes());
         SortedSet<Integer> fullest = new TreeSet<>();
@@ -89,7 +90,7 @@ final class FullestPolicy {
 
     /** Whether the load needs all brokers. */
     boolean isHeavy() {
-        return pressed > aheadBytes.size() / 3 || bytesPerS > aheadBytes.size() * BackgroundBudget.LIGHT_BYTES_PER_S;
+        return pressed > aheadBytes.size() / 3 || bytesPerS > aheadBytes.size() * LIGHT_BYTES_PER_S;
     }
 
     /** What a broker takes before that shows here. Acting on smaller differences would only make the load swing. */

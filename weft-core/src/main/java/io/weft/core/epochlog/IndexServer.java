@@ -160,7 +160,9 @@ public final class IndexServer {
                 generationBegan |= epoch.slices() == 0;
             }
             if (epochs.endPosition() > end) {
-                background.onLogGrew(cluster.loop().nowNs());
+                background.onLogGrew(
+                        news.epochs().get(news.epochs().size() - 1).wallMs(),
+                        cluster.loop().nowNs());
             }
             if (generationBegan) {
                 pumpShards();

@@ -1,67 +1,48 @@
 package io.weft.core.host;
 
-import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import io.weft.core.host.PublishDelays.Verdict;
+import io.weft.protocol.net.Loop;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes a second that a node spends on work that can wait. They halve when appends take longer than they do without that
- * work, and grow while they do not. Somebody waits for readers, so those yield only to delays above the {@link UsualPeak}. There is a floor, so all such work ends. With no appends there is no limit, except
- * for readers while the log grows elsewhere. Any loop may call it.
+ * Gives the work that can wait what publishers leave of a node. One {@link BackgroundRate} follows the {@link PublishDelays}. The kinds of
+ * work that want it get equal parts, and so do those who queue for one kind. Each kind has a floor, so all such work ends. While nothing is
+ * published there is no limit. Any loop may call it.
+ *
+ * <p>Only a pause shows what delays are without that work. So it rests for a tenth of the time, on all nodes at once by the clock of the log,
+ * or each would take the others' work for usual, and they would outbid each other.
  */
 public final class BackgroundBudget {
-    /** The floor is this, and a share of what is appended. */
+    /** A floor is this, and a share of the node's part of the log: what is appended here, divided by the number of copies. */
     public static final long LEAST_BYTES_PER_S = 384 << 10;
 
-    /**
-     * On a noisy machine delays come whatever repair does, and would hold it at its floor for hours while copies are missing.
-     * So once it has gone on for this long, its floor doubles each second, up to {@link #URGENT_BYTES_PER_S}.
-     */
-    private static final long PATIENCE_NS = 10_000_000_000L;
+    private static final double UNLIMITED_BYTES_PER_S = 1e11;
+    private static final long INTERVAL_NS = PublishDelays.INTERVAL_NS;
+    private static final long QUIET_NS = 40 * INTERVAL_NS;
+    private static final long REST_NS = 8 * INTERVAL_NS;
+    private static final long CYCLE_NS = 10 * REST_NS;
 
-    private static final double URGENT_BYTES_PER_S = 16 << 20;
-    /** A broker that writes less than this is taken to have headroom, until delays say otherwise. */
-    public static final double LIGHT_BYTES_PER_S = 64 << 20;
-
-    private static final double MOST_BYTES_PER_S = 1e11;
-    private static final long INTERVAL_NS = 50_000_000;
-    private static final long QUIET_NS = 20 * INTERVAL_NS;
+    /** The few intervals of a rest count so many times, so that what is usual is renewed within seconds. */
+    private static final int REST_WEIGHT = 3;
 
     /** Work comes in steps of about this much of its rate, so that no burst is long enough to hold up an append. */
-    private static final long STEP_NS = 5_000_000;
+    private static final long STEP_NS = 4_000_000;
 
-    /** Readers may raise the delay to so many times its usual peak. */
-    private static final double PEAK_MARGIN = 1.25;
+    /** What an idle budget saves up, so that a short read does not wait for the rate to grow. */
+    private static final int SAVED_BYTES = 256 << 10;
 
-    private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
-    private double appendedBytesPerS;
-    private long appendedBytes;
-    private double publishedBytesPerS;
-    private long publishedBytes;
-    private boolean started;
-    private volatile long pressedUntilNs = Long.MIN_VALUE;
-    private long paidNs;
-    private long intervalNs;
-    private long appendedNs;
-
-    /** When every signal will have been silent for twice as long as its last report took. After that there is a lull. */
-    private long lullNs;
-
-    /** Until when the log counts as growing. */
-    private long growingNs;
-
-    private long grewNs;
-
-    /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
-        REPAIR(1.0 / 32),
-        SCRUB(1.0 / 32),
-        REBALANCE(0),
-        /** With three copies this is half as much again as a reader at the tail takes, so one that is behind gains on it. */
-        CATCHING_UP(0.5);
+        REPAIR(1.0 / 3),
+        /** It has a rate of its own and never rests, since it never ends, and a disk that bears it says nothing of the link. */
+        SCRUB(1.0 / 12),
+        REBALANCE(1.0 / 12),
+        /** This is half as much again as a reader at the tail takes, so one that is behind gains on it. */
+        CATCHING_UP(1.5);
 
         private final double floorShare;
 
@@ -70,11 +51,38 @@ public final class BackgroundBudget {
         }
     }
 
-    public BackgroundBudget() {
-        for (Work work : Work.values()) {
-            accounts.put(work, new Account(work));
-        }
+    /** What publishers wait for. */
+    public enum Stage {
+        /** This node's sync of an append. */
+        DISK,
+        /** Another node's append to this one, as that reports it. Only this shows that the link of a mere replica is full. */
+        REPLICA,
+        /** This node's append to its replicas. */
+        WRITER,
+        /** The ordering of a slice. */
+        COMMIT
     }
+
+    private final PublishDelays delays = new PublishDelays();
+    private final BackgroundRate shared = new BackgroundRate();
+    private final BackgroundRate scrub = new BackgroundRate();
+    private final Account[] accounts =
+            Arrays.stream(Work.values()).map(Account::new).toArray(Account[]::new);
+    private final LongAdder appendedBytes = new LongAdder();
+    private final LongAdder publishedBytes = new LongAdder();
+    private double appendedBytesPerS;
+    private double publishedBytesPerS;
+    private Verdict verdict = Verdict.USUAL;
+    private volatile boolean started;
+    private volatile long intervalNs;
+    private volatile long pressedNs = Long.MIN_VALUE;
+    private long paidNs;
+    private long heardNs;
+    private long grewNs;
+    private long workedNs;
+    private long logAheadNs;
+    private long turnsMade;
+    private volatile int copies = 3;
 
     /** Zero if work may start now. Otherwise a short time after which to ask again. */
     public synchronized long waitNs(Work work, long nowNs) {
@@ -82,7 +90,7 @@ public final class BackgroundBudget {
         return account(work).waitNs();
     }
 
-    /** Joins the queue of those that share a kind of work. Turns come in the order in which they were asked for. */
+    /** Joins the queue of those that share a kind of work. Those who ask for one turn after another get equal bytes. */
     public synchronized Turn queue(Work work, long bytes) {
         Turn turn = new Turn(account(work), bytes);
         turn.account.turns.add(turn);
@@ -95,29 +103,26 @@ public final class BackgroundBudget {
         account(work).owedBytes += bytes;
     }
 
-    /** How much to do at once, for work that takes one step at a time, the last of which took so long. */
-    public synchronized long stepBytes(Work work, long lastStepNs) {
-        return (long) (account(work).bytesPerS * Math.max(STEP_NS, Math.min(lastStepNs, INTERVAL_NS)) / 1e9);
+    /** How much to do at once. */
+    public synchronized long stepBytes(Work work) {
+        return (long) (account(work).bytesPerS() * STEP_NS / 1e9);
     }
 
-    /** Messages have been ordered. Their writers may turn to this node at any moment, so its own silence is no lull. */
-    public synchronized void onLogGrew(long nowNs) {
+    /** Messages have been ordered at this time of the root's. Their writers may turn to this node at any moment. */
+    public synchronized void onLogGrew(long wallMs, long nowNs) {
         advance(nowNs);
-        long pauseNs = Math.min(QUIET_NS, 2 * Math.max(INTERVAL_NS, nowNs - grewNs));
         grewNs = nowNs;
-        growingNs = nowNs + Math.max(growingNs - nowNs, pauseNs);
-        // This tells of a lull sooner than a signal that gets few of the appends.
-        lullNs = growingNs;
+        logAheadNs = wallMs * 1_000_000 - nowNs;
     }
 
     /** Whether nothing has been appended here for a while, and the log is not growing elsewhere. */
     public synchronized boolean isQuiet(long nowNs) {
-        return !started || (nowNs - appendedNs >= QUIET_NS && nowNs - growingNs > 0);
+        return !started || (nowNs - heardNs >= QUIET_NS && nowNs - grewNs >= QUIET_NS);
     }
 
-    /** Whether a writer here has lately lacked headroom. */
+    /** Whether a writer here has lacked headroom in the last ten seconds. */
     public boolean isPressed(long nowNs) {
-        return nowNs < pressedUntilNs;
+        return pressedNs > nowNs - 10 * QUIET_NS;
     }
 
     /** What part of the batches that this node has lately stored it took from publishers itself. */
@@ -125,83 +130,126 @@ public final class BackgroundBudget {
         return publishedBytesPerS / Math.max(1, appendedBytesPerS);
     }
 
-    /** Whether readers that are behind take a good part of their floor, or more. */
-    public synchronized boolean isPacingReaders() {
-        Account readers = account(Work.CATCHING_UP);
-        return readers.usedBytesPerS > readers.floorBytesPerS() / 2;
+    /** A stage of some messages took this long. Their bytes count where they reach this node's disk, and where its writer took them. */
+    public void onDelay(Stage stage, long delayNs, long bytes, long nowNs) {
+        delays.add(stage, delayNs);
+        if (bytes > 0) {
+            (stage == Stage.DISK ? appendedBytes : publishedBytes).add(bytes);
+        }
+        if (!started || nowNs - intervalNs >= INTERVAL_NS) {
+            synchronized (this) {
+                advance(nowNs);
+            }
+        }
     }
 
-    /** A new source of delays, for one loop. */
-    public Signal signal() {
-        return new Signal();
+    /** A writer makes so many copies. If it lacks headroom, credit holds its delays level, so they do not show what other work takes. */
+    public void onWriter(int copiesMade, boolean pressed, long nowNs) {
+        copies = copiesMade;
+        if (pressed) {
+            pressedNs = nowNs;
+        }
     }
 
     private Account account(Work work) {
-        return Objects.requireNonNull(accounts.get(work));
-    }
-
-    /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
-    private synchronized boolean onInterval(
-            boolean overTarget, double ofPeak, long bytes, long published, long tookNs, long nowNs) {
-        advance(nowNs);
-        lullNs = nowNs + Math.max(lullNs - nowNs, Math.min(QUIET_NS, 2 * tookNs));
-        appendedBytes += bytes;
-        publishedBytes += published;
-        appendedNs = nowNs;
-        for (Account account : accounts.values()) {
-            account.delayed |= overTarget && (account.work != Work.CATCHING_UP || ofPeak > PEAK_MARGIN);
-            account.ofPeak = Math.max(account.ofPeak, ofPeak);
-        }
-        return accounts.values().stream().allMatch(Account::isBlameless);
-    }
-
-    /** Whether readers have given way for a while, so that the delay which is left is not theirs. */
-    private synchronized boolean haveReadersYielded() {
-        return account(Work.CATCHING_UP).yieldedNs > 4 * INTERVAL_NS;
+        return accounts[work.ordinal()];
     }
 
     private void advance(long nowNs) {
         if (!started) {
-            started = true;
             paidNs = nowNs;
             intervalNs = nowNs;
-            appendedNs = nowNs - QUIET_NS;
-            lullNs = nowNs;
-            growingNs = nowNs;
-            grewNs = nowNs;
+            heardNs = nowNs - QUIET_NS;
+            grewNs = heardNs;
+            workedNs = heardNs;
+            started = true;
         }
         if (nowNs - paidNs > 0) {
-            for (Account account : accounts.values()) {
+            for (Account account : accounts) {
                 account.pay(nowNs - paidNs);
             }
             paidNs = nowNs;
         }
-        long elapsedNs = nowNs - intervalNs;
-        if (elapsedNs >= INTERVAL_NS) {
-            appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
-            publishedBytesPerS += (publishedBytes * 1e9 / elapsedNs - publishedBytesPerS) / 4;
-            long calmNs = Math.min(elapsedNs, Math.min(nowNs - lullNs, nowNs - growingNs));
-            for (Account account : accounts.values()) {
-                boolean mayHurry = account.work != Work.CATCHING_UP || nowNs - growingNs > 0;
-                account.steer(
-                        elapsedNs,
-                        account.work == Work.CATCHING_UP ? calmNs : 0,
-                        mayHurry && nowNs - appendedNs >= QUIET_NS);
-            }
+        if (nowNs - intervalNs >= INTERVAL_NS) {
+            endInterval(nowNs - intervalNs, nowNs);
             intervalNs = nowNs;
-            appendedBytes = 0;
-            publishedBytes = 0;
         }
+    }
+
+    private void endInterval(long tookNs, long nowNs) {
+        double intervals = (double) tookNs / INTERVAL_NS;
+        double gain = Math.min(1, intervals / 8);
+        appendedBytesPerS += (appendedBytes.sumThenReset() * 1e9 / tookNs - appendedBytesPerS) * gain;
+        publishedBytesPerS += (publishedBytes.sumThenReset() * 1e9 / tookNs - publishedBytesPerS) * gain;
+        double usedBytesPerS = 0;
+        double floorBytesPerS = LEAST_BYTES_PER_S;
+        for (Account account : accounts) {
+            if (account.work != Work.SCRUB && account.paidBytes > 0) {
+                usedBytesPerS += account.takePaid() * 1e9 / tookNs;
+                floorBytesPerS = Math.max(floorBytesPerS, account.floorBytesPerS());
+            }
+        }
+        double scrubbedBytesPerS = account(Work.SCRUB).takePaid() * 1e9 / tookNs;
+        boolean wasQuiet = isQuiet(nowNs);
+        workedNs = usedBytesPerS > LEAST_BYTES_PER_S / 2.0 ? nowNs : workedNs;
+        boolean rests = restLeftNs() > 0;
+        judge(rests ? cycleNs() - 2 * INTERVAL_NS : isIdle() ? Long.MAX_VALUE : 0, rests ? REST_WEIGHT : 1, nowNs);
+        if (wasQuiet) {
+            shared.follow(usedBytesPerS);
+            scrub.follow(scrubbedBytesPerS);
+        } else if (!rests) {
+            shared.steer(verdict, usedBytesPerS, floorBytesPerS, intervals);
+            scrub.steer(verdict, scrubbedBytesPerS, account(Work.SCRUB).floorBytesPerS(), intervals);
+        }
+    }
+
+    /** Between rare appends the last verdict stands, but is not acted on twice. */
+    private void judge(long undisturbedNs, int weight, long nowNs) {
+        Verdict next = delays.judge(undisturbedNs, weight, nowNs);
+        if (next != Verdict.NONE) {
+            heardNs = nowNs;
+            verdict = pressedNs > nowNs - 2 * REST_NS ? Verdict.LATE : next;
+        } else if (verdict == Verdict.LATE || verdict == Verdict.FALLING) {
+            verdict = nowNs - heardNs < QUIET_NS ? Verdict.FALLING : Verdict.USUAL;
+        }
+    }
+
+    private boolean isIdle() {
+        return paidNs - workedNs >= CYCLE_NS;
+    }
+
+    /** The time since the last rest began. That shifts from cycle to cycle, so that rests do not keep missing a periodic stall. */
+    private long cycleNs() {
+        long logNs = paidNs + logAheadNs;
+        long shiftNs = Math.floorDiv(logNs, CYCLE_NS) * 11 % 17 * INTERVAL_NS;
+        return Math.floorMod(logNs - shiftNs, CYCLE_NS);
+    }
+
+    /** Where appends are slow it takes longer, since some must begin and end within it. */
+    private long wholeRestNs() {
+        return Math.max(REST_NS, Math.min(CYCLE_NS / 4, 3 * delays.longestNs()));
+    }
+
+    private long restLeftNs() {
+        return isIdle() || isQuiet(paidNs) ? 0 : Math.max(0, wholeRestNs() - cycleNs());
     }
 
     /** A place in a queue. Its bytes are spent when it comes, so one that is not taken up holds up no other. */
     public final class Turn {
         private final Account account;
         private final long bytes;
+        private final long number = turnsMade++;
+
+        /** How many bytes each of those who queue will have had when it comes. */
+        private final long dueAtBytes;
+
+        private @Nullable Runnable onCome;
+        private boolean over;
 
         private Turn(Account account, long bytes) {
             this.account = account;
             this.bytes = bytes;
+            this.dueAtBytes = account.servedBytes + Math.max(1, bytes);
         }
 
         public long bytes() {
@@ -213,12 +261,27 @@ public final class BackgroundBudget {
             synchronized (BackgroundBudget.this) {
                 advance(nowNs);
                 account.grantTurns();
-                return account.turns.contains(this) ? account.waitNs() : 0;
+                return over ? 0 : account.waitNs();
+            }
+        }
+
+        /** Runs a task on the caller's loop once it has come, and not within this call. A crowd that waits so shares one timer. */
+        public void await(Loop loop, Runnable task) {
+            synchronized (BackgroundBudget.this) {
+                if (over) {
+                    loop.execute(task);
+                    return;
+                }
+                onCome = () -> loop.execute(task);
+                if (!account.isTimed) {
+                    account.grantFrom(loop);
+                }
             }
         }
 
         public void cancel() {
             synchronized (BackgroundBudget.this) {
+                over = true;
                 account.turns.remove(this);
             }
         }
@@ -226,188 +289,78 @@ public final class BackgroundBudget {
 
     private final class Account {
         final Work work;
-        /** Those that have yet to come, the next first. */
-        final Set<Turn> turns = new LinkedHashSet<>();
-
-        double bytesPerS = MOST_BYTES_PER_S;
-        double usedBytesPerS;
+        final TreeSet<Turn> turns = new TreeSet<>(
+                Comparator.<Turn>comparingLong(turn -> turn.dueAtBytes).thenComparingLong(turn -> turn.number));
+        long servedBytes;
         double owedBytes;
         double paidBytes;
-        /** Rises while there is work and falls while there is none, so short gaps between segments do not count. */
-        long busyNs;
-
-        boolean delayed;
-
-        /** The worst delay of this interval, as a part of its signal's usual peak. Zero if none has reported. */
-        double ofPeak;
-
-        /** The most that it has used, which fades within seconds, and for how long it has taken far less, or little more than its floor. */
-        double lateMostBytesPerS;
-
-        long yieldedNs;
+        boolean isTimed;
 
         Account(Work work) {
             this.work = work;
         }
 
-        long waitNs() {
-            long owedNs = (long) (owedBytes * 1e9 / bytesPerS);
-            return owedNs > STEP_NS ? Math.min(owedNs - STEP_NS / 2, INTERVAL_NS) : 0;
-        }
-
-        void grantTurns() {
-            for (Iterator<Turn> next = turns.iterator(); next.hasNext() && waitNs() == 0; next.remove()) {
-                owedBytes += next.next().bytes;
-            }
-        }
-
-        /** Readers fetch from the broker that took a batch, and a quick one takes far more than a third of what it stores. */
+        /** It makes up for the rests. */
         double floorBytesPerS() {
-            double forReaders = work == Work.CATCHING_UP ? 1.5 * publishedBytesPerS : 0;
-            return LEAST_BYTES_PER_S + Math.max(forReaders, work.floorShare * appendedBytesPerS);
+            return (LEAST_BYTES_PER_S + work.floorShare * appendedBytesPerS / copies)
+                    * CYCLE_NS
+                    / (CYCLE_NS - wholeRestNs());
         }
 
-        /** Nobody waits for a move, so it leaves a busy broker's headroom to bursts and failures. */
-        double ceilingBytesPerS() {
-            return work == Work.REBALANCE
-                    ? Math.max(
-                            isPressed(paidNs) ? 0 : LIGHT_BYTES_PER_S - appendedBytesPerS,
-                            Work.REPAIR.floorShare * appendedBytesPerS)
-                    : MOST_BYTES_PER_S;
+        double bytesPerS() {
+            if (isQuiet(paidNs)) {
+                return UNLIMITED_BYTES_PER_S;
+            }
+            int kinds = 1;
+            for (Account other : accounts) {
+                kinds += other != this && other.work != Work.SCRUB && other.owedBytes > 0 ? 1 : 0;
+            }
+            return Math.max(floorBytesPerS(), work == Work.SCRUB ? scrub.bytesPerS() : shared.bytesPerS() / kinds);
         }
 
-        /** Work that has long been held at its own floor cannot yield any more, so what delay is left is the usual one. */
-        boolean isBlameless() {
-            Account measure = busyNs > PATIENCE_NS ? this : account(Work.REPAIR);
-            return work == Work.SCRUB || usedBytesPerS < 1.5 * measure.floorBytesPerS();
+        long restNs() {
+            return work == Work.SCRUB ? 0 : restLeftNs();
         }
 
-        /** A loss fills the links that are left. Publishers then have them until repair has run out of patience. */
-        boolean givesWay() {
-            return work == Work.REPAIR && busyNs <= PATIENCE_NS && isPressed(paidNs);
-        }
-
-        double urgentBytesPerS() {
-            return work == Work.REPAIR && busyNs > PATIENCE_NS
-                    ? Math.min(URGENT_BYTES_PER_S, LEAST_BYTES_PER_S * StrictMath.pow(2, (busyNs - PATIENCE_NS) / 1e9))
-                    : 0;
+        long waitNs() {
+            long owedNs = (long) (owedBytes * 1e9 / bytesPerS());
+            return Math.min(INTERVAL_NS, Math.max(restNs(), owedNs > STEP_NS ? owedNs - STEP_NS / 2 : 0));
         }
 
         void pay(long elapsedNs) {
-            double bytes = Math.min(owedBytes, bytesPerS * elapsedNs / 1e9);
-            owedBytes -= bytes;
-            paidBytes += bytes;
+            double bytes = Math.min(owedBytes + (isIdle() ? SAVED_BYTES : 0), bytesPerS() * elapsedNs / 1e9);
+            if (bytes > 0 && restNs() == 0) {
+                paidBytes += Math.max(0, Math.min(owedBytes, bytes));
+                owedBytes -= bytes;
+            }
         }
 
-        /**
-         * A rate far above what is used has not been shown to be harmless. A lull may be a failover, so only readers, which
-         * somebody waits for, speed up in it.
-         */
-        void steer(long elapsedNs, long inLullNs, boolean quiet) {
-            usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
+        double takePaid() {
+            double bytes = paidBytes;
             paidBytes = 0;
-            long changeNs = usedBytesPerS > LEAST_BYTES_PER_S / 16.0 ? Math.min(elapsedNs, QUIET_NS) : -elapsedNs;
-            busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
-            lateMostBytesPerS = Math.max(usedBytesPerS, lateMostBytesPerS * 0.99);
-            boolean yields = usedBytesPerS < Math.max(2 * floorBytesPerS(), lateMostBytesPerS / 3);
-            yieldedNs = yields ? yieldedNs + elapsedNs : 0;
-            double grown = inLullNs > 0
-                    ? Math.min(
-                            StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS,
-                            MOST_BYTES_PER_S)
-                    : Math.min(
-                            bytesPerS * growth() + LEAST_BYTES_PER_S / 4.0,
-                            Math.max(3 * usedBytesPerS, provenBytesPerS()));
-            double next =
-                    Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) * cut() : grown);
-            bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
-            bytesPerS = !quiet && givesWay() ? LEAST_BYTES_PER_S : bytesPerS;
-            delayed = false;
-            ofPeak = 0;
+            return bytes;
         }
 
-        /** Readers wait for their slowest broker. So none starts afresh when they have paused for another, or after a stray delay. */
-        private double provenBytesPerS() {
-            return work == Work.CATCHING_UP ? lateMostBytesPerS / 2 : 0;
-        }
-
-        private double growth() {
-            if (bytesPerS < provenBytesPerS() && ofPeak < 1) {
-                return 1.25;
-            }
-            // Many readers overshoot together, which a busy broker's publishers would feel.
-            return work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
-        }
-
-        private double cut() {
-            return work == Work.CATCHING_UP ? Math.max(0.5, 1 / ofPeak / Math.sqrt(ofPeak)) : 0.5;
-        }
-    }
-
-    /** Judges one loop's delays, an interval at a time, against what they are with next to no background work. */
-    public final class Signal {
-        private static final int LEAST_SAMPLES = 8;
-        private static final long MEMORY_NS = 800_000_000;
-        private static final long JITTER_NS = 250_000;
-
-        private final UsualPeak peak = new UsualPeak();
-        private long usualNs;
-        private long lastMeanNs;
-        private long deviationNs;
-        private long sinceNs;
-        private long sumNs;
-        private long bytes;
-        private long published;
-        private int samples;
-
-        /** This node's broker took these bytes from publishers. Call it before their {@link #onDelay}. */
-        public void onPublished(long taken) {
-            published += taken;
-        }
-
-        /** Without headroom, credit holds delays level, so they do not show what other work takes. */
-        public void setPressed(boolean pressed, long nowNs) {
-            if (pressed) {
-                pressedUntilNs = nowNs + PATIENCE_NS;
-            }
-        }
-
-        /** An append or a commit of messages took this long. Its bytes are given where they reach this node's disk. */
-        public void onDelay(long delayNs, long appended, long nowNs) {
-            sinceNs = samples == 0 ? nowNs : sinceNs;
-            sumNs += delayNs;
-            bytes += appended;
-            samples++;
-            if (nowNs - sinceNs >= (samples < LEAST_SAMPLES ? QUIET_NS / 2 : INTERVAL_NS)) {
-                long meanNs = sumNs / samples;
-                usualNs = usualNs == 0 ? meanNs : usualNs;
-                long errorNs = meanNs - usualNs;
-                // One stall can fall into two intervals.
-                long pairNs = (meanNs + lastMeanNs) / 2;
-                lastMeanNs = meanNs;
-                // Noise excuses no more than half, which is what such work may add to an acknowledgement.
-                long toleratedNs = Math.max(usualNs / 8, Math.min(usualNs / 2, 2 * deviationNs));
-                boolean blameless = onInterval(
-                        errorNs > toleratedNs + JITTER_NS,
-                        (pairNs + 1.0) / (peak.ns() + 1),
-                        bytes,
-                        published,
-                        nowNs - sinceNs,
-                        nowNs);
-                if (blameless || haveReadersYielded()) {
-                    peak.add(pairNs, nowNs - sinceNs);
-                } else {
-                    peak.addAtMost(pairNs, nowNs - sinceNs);
+        void grantTurns() {
+            while (!turns.isEmpty() && waitNs() == 0) {
+                Turn turn = Objects.requireNonNull(turns.pollFirst());
+                turn.over = true;
+                servedBytes = turn.dueAtBytes;
+                owedBytes += turn.bytes;
+                if (turn.onCome != null) {
+                    turn.onCome.run();
                 }
-                // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
-                // it.
-                double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);
-                usualNs += (long) (errorNs * (blameless ? Math.min(1, 2 * gain) : gain / 32));
-                deviationNs += blameless ? (long) ((Math.min(Math.abs(errorNs), usualNs) - deviationNs) * gain) : 0;
-                sumNs = 0;
-                bytes = 0;
-                published = 0;
-                samples = 0;
+            }
+        }
+
+        void grantFrom(Loop loop) {
+            synchronized (BackgroundBudget.this) {
+                advance(loop.nowNs());
+                grantTurns();
+                isTimed = !turns.isEmpty();
+                if (isTimed) {
+                    loop.schedule(waitNs(), () -> grantFrom(loop));
+                }
             }
         }
     }

@@ -157,6 +157,11 @@ public final class Repairer {
         }
 
         @Override
+        public long stepBytes() {
+            return budget.stepBytes(work) / 2;
+        }
+
+        @Override
         public void spend(int bytes, long nowNs) {
             budget.spend(work, bytes, nowNs);
             // A timer that was a little late is made up for.

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.Cluster;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Stage;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -51,7 +52,7 @@ public final class AppendLane {
     private final MemoryShare memory;
     private final DiskLoops disks;
     private final Timer syncTime;
-    private final BackgroundBudget.Signal delays;
+    private final BackgroundBudget background;
     private final SegmentStore.Lane lane;
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -62,7 +63,7 @@ public final class AppendLane {
         this.memory = host.memory().share(MemoryUse.APPENDS);
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", 1);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
-        this.delays = host.background().signal();
+        this.background = host.background();
         this.lane = store.lane(cluster.loop(), use);
         cluster.onChange(() -> endWhere(appender -> Spares.isOver(cluster.view(), appender.segment)));
     }
@@ -70,6 +71,7 @@ public final class AppendLane {
     public Routes routes() {
         return new Routes()
                 .onFrame(FrameType.APPEND, this::onAppend)
+                .onNotice(StoreMessages.AppendsTook.class, this::onAppendsTook)
                 .onRequest(StoreMessages.AskRoom.class, this::onAskRoom)
                 .onClose((session, cause) -> endWhere(appender -> appender.session == session));
     }
@@ -112,6 +114,10 @@ public final class AppendLane {
         } else {
             appender.add(body);
         }
+    }
+
+    private void onAppendsTook(Session session, StoreMessages.AppendsTook report) {
+        background.onDelay(Stage.REPLICA, report.meanNs(), 0, cluster.loop().nowNs());
     }
 
     /** A disk that has failed or hangs counts as having room only once it has synced a write again. */
@@ -180,7 +186,8 @@ public final class AppendLane {
         public void onDurable(int end, long writeNs) {
             syncTime.record(writeNs, TimeUnit.NANOSECONDS);
             if (use == Use.BATCHES) {
-                delays.onDelay(writeNs, end - durable, cluster.loop().nowNs());
+                background.onDelay(
+                        Stage.DISK, writeNs, end - durable, cluster.loop().nowNs());
             }
             memory.giveBack(end - durable);
             durable = end;

@@ -9,6 +9,7 @@ import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.DigestRows;
+import io.weft.protocol.index.Entries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.memory.Reservation;
@@ -130,6 +131,7 @@ public final class FetchLane {
         private long saidWaitingNs = loop.nowNs() - Connection.WAITING_NS;
         private boolean paused;
         private boolean serving;
+        private boolean reassuring;
 
         Reader(Session session) {
             this.session = session;
@@ -202,12 +204,20 @@ public final class FetchLane {
                 }
             }
             serving = false;
-            if (catchingUp.isWaiting()) {
-                sayWaiting();
+            if (!reassuring) {
+                reassure();
             }
             if (paused != queued.size() + catchingUp.size() >= MAX_QUEUED) {
                 paused = !paused;
                 connection.setReading(!paused);
+            }
+        }
+
+        private void reassure() {
+            reassuring = catchingUp.isWaiting() && session.isOpen();
+            if (reassuring) {
+                sayWaiting();
+                loop.schedule(Connection.WAITING_NS / 4, this::reassure);
             }
         }
 
@@ -229,7 +239,7 @@ public final class FetchLane {
                 sendNotHere(fetch);
                 return;
             }
-            if (mayWait && !fetch.isUnpaced() && catchingUp.isBehind(copy, fetch.end, connection.peerRelease() >= 6)) {
+            if (mayWait && canWait(fetch, copy)) {
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length, fetch.likelyBytes(filter));
                 return;
             }
@@ -242,6 +252,13 @@ public final class FetchLane {
             busyBytes += cost(fetch);
             quotas.reserve(user, fetch.length);
             answer.begin();
+        }
+
+        /** Release 0.5 does not mark the fetches of readers at the tail, so the age of the segment has to tell. */
+        private boolean canWait(FetchRequest fetch, SegmentStore.CopyState copy) {
+            return copy.hasBatches()
+                    && !fetch.isUnpaced()
+                    && (connection.peerRelease() >= 6 || loop.nowNs() - copy.writtenNs() > Entries.RECENT_NS);
         }
 
         private void sendNotHere(FetchRequest fetch) {

@@ -30,6 +30,12 @@ public final class StoreMessages {
     @Tag(0x5F4ECA36)
     public record AppendRefused(long segment, Failure failure) {}
 
+    /** How long a writer's last appends of batches took to be synced on this replica, there and back. It needs release 7. */
+    @Tag(0x4A7D19E3)
+    public record AppendsTook(long meanNs) {
+        public static final long PERIOD_NS = 20_000_000;
+    }
+
     /** Asks a replica that was full whether it takes appends on this lane again. It fails as full if not. */
     @Tag(0x38BD22D4)
     public record AskRoom() implements Request<Done> {}

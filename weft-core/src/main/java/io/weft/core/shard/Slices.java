@@ -9,6 +9,7 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SegmentUses;
 import io.weft.core.epoch.SliceWriter;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Stage;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
@@ -47,7 +48,7 @@ final class Slices {
     private final Loop loop;
     private final Cluster cluster;
     private final ShardMetrics metrics;
-    private final BackgroundBudget.Signal delays;
+    private final BackgroundBudget background;
     private final OpenSegments segments;
     private final Proposer proposer;
     private final OncePerTurn sealIfRoom;
@@ -83,7 +84,7 @@ final class Slices {
         this.cluster = context.cluster();
         this.shortage = Shortage.in(cluster.view()).level();
         this.metrics = context.metrics();
-        this.delays = context.host().background().signal();
+        this.background = context.host().background();
         this.answers = new ShardOutcomeFrames(context.brokers());
         this.segments = segments;
         this.grantedBelowEpoch = shard.firstEpoch();
@@ -314,7 +315,7 @@ final class Slices {
         long nowNs = loop.nowNs();
         metrics.commit().record(nowNs - slice.sealedNs(), NANOSECONDS);
         if (slice.messages() > 0) {
-            delays.onDelay(nowNs - slice.sealedNs(), 0, nowNs);
+            background.onDelay(Stage.COMMIT, nowNs - slice.sealedNs(), 0, nowNs);
         }
         onRoom();
     }

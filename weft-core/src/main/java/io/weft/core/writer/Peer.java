@@ -1,6 +1,7 @@
 package io.weft.core.writer;
 
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -30,6 +31,10 @@ final class Peer {
     /** Whether it is down because its disk is full. */
     boolean full;
 
+    private long reportedNs = Long.MIN_VALUE;
+    private long unreportedNs;
+    private int unreported;
+
     Peer(Loop loop, Replica replica, Member broker, Endpoint endpoint, PeerHealth health) {
         this.replica = replica;
         this.broker = broker;
@@ -49,6 +54,20 @@ final class Peer {
     /** How much of the wait for a sync has passed since the append's bytes last moved. */
     long stillNs(long waitNs, long nowNs) {
         return waitNs == 0 || session == null ? waitNs : transfer.stillNs(session.connection(), nowNs - waitNs, nowNs);
+    }
+
+    /** Tells it now and then how long appends take, so that its background work can give way to them. */
+    void report(long tookNs, long nowNs) {
+        unreportedNs += tookNs;
+        unreported++;
+        if (reportedNs <= nowNs - StoreMessages.AppendsTook.PERIOD_NS && session != null) {
+            if (session.connection().peerRelease() >= 7) {
+                session.tell(new StoreMessages.AppendsTook(unreportedNs / unreported));
+            }
+            reportedNs = nowNs;
+            unreportedNs = 0;
+            unreported = 0;
+        }
     }
 
     /** It is in no new segment for a while, if there are enough others. */

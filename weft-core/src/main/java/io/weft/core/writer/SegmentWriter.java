@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.context.Cluster;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Stage;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
@@ -75,7 +76,7 @@ public final class SegmentWriter {
     private final Counter moves;
     private final Counter hedgedBytes;
     private final Counter wonBytes;
-    private final BackgroundBudget.Signal delays;
+    private final BackgroundBudget background;
     private final Records records = new Records();
     private final SegmentLimits limits;
 
@@ -134,7 +135,7 @@ public final class SegmentWriter {
         this.hedgedBytes = host.metrics().counter("weft.store.hedged.bytes", "kind", label);
         this.wonBytes = host.metrics().counter("weft.store.hedges.won.bytes", "kind", label);
         this.hedgeBudget = new HedgeBudget(loop.nowNs());
-        this.delays = host.background().signal();
+        this.background = host.background();
         this.flush = new OncePerTurn(loop, this::flush);
         this.pacer = new Pacer(loop, flush::request);
         Routes routes = new Routes()
@@ -147,7 +148,7 @@ public final class SegmentWriter {
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
         this.limits = new SegmentLimits(settings, kind, segments, lifetime);
         limits.follow(cluster.view(), listener.roomShare());
-        this.syncLatency = new SyncLatency(segments.all, peers);
+        this.syncLatency = new SyncLatency(segments.all, peers, batches);
         this.check = () -> {
             checking = false;
             flush.request();
@@ -389,8 +390,7 @@ public final class SegmentWriter {
             OpenSegment segment = Objects.requireNonNull(chunk.storedIn());
             backlogBytes -= chunk.length();
             if (batches) {
-                delays.onPublished(chunk.length());
-                delays.onDelay(nowNs - chunk.sentNs, 0, nowNs);
+                background.onDelay(Stage.WRITER, nowNs - chunk.sentNs, chunk.length(), nowNs);
             }
             if (chunk.hedges > 0 && segment == chunk.segment) {
                 wonBytes.increment(chunk.length());
@@ -491,7 +491,9 @@ public final class SegmentWriter {
         long nowNs = loop.nowNs();
         limits.follow(cluster.view(), listener.roomShare());
         peers.review(nowNs, segments::uses);
-        delays.setPressed(batches && peers.isPressed(), nowNs);
+        if (batches) {
+            background.onWriter(peers.copies(), peers.isPressed(), nowNs);
+        }
         segments.finish(segment -> lifetime.ends(segment, nowNs));
         flush.request();
     }

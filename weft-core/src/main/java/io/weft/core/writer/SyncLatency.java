@@ -29,6 +29,7 @@ public final class SyncLatency {
     private final DelayEstimator probes = new DelayEstimator(0);
     private final List<OpenSegment> segments;
     private final Peers peers;
+    private final boolean batches;
     private final Congestion congestion = new Congestion();
     /** The peers that were late when last judged. Their segments may have been given up since. */
     private final List<Peer> late = new ArrayList<>();
@@ -41,7 +42,8 @@ public final class SyncLatency {
     /** A ping that meets no queue. Otherwise a lane whose uploads fill its own link would take that for distance, and starve the others' copies. */
     private long calmPingNs = Long.MAX_VALUE;
 
-    SyncLatency(List<OpenSegment> segments, Peers peers) {
+    SyncLatency(List<OpenSegment> segments, Peers peers, boolean batches) {
+        this.batches = batches;
         this.segments = segments;
         this.peers = peers;
     }
@@ -114,6 +116,9 @@ public final class SyncLatency {
         peers.window.onStored(unansweredBytes - segment.unansweredBytes(), patience.usualNs(), nowNs);
         if (answers > 0 && !peers.isLocal(segment.peers[replica])) {
             segment.peers[replica].health.onAnswer(tookNs, nowNs);
+            if (batches) {
+                segment.peers[replica].report(tookNs, nowNs);
+            }
         }
         if (answers == 1) {
             quickestNs += (withoutOwnQueue(segment, tookNs) - quickestNs) / 2;

@@ -2,16 +2,28 @@ package io.weft.core.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.host.BackgroundBudget.Stage;
 import io.weft.core.host.BackgroundBudget.Work;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BackgroundBudgetTest {
     private static final long MS = 1_000_000;
 
     private final BackgroundBudget budget = new BackgroundBudget();
-    private final BackgroundBudget.Signal signal = budget.signal();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Double> delaysMs = new ArrayList<>();
     private long nowNs;
+    private int appendEveryMs = 1;
+    private int appendBytes;
+    private double queuedMb;
+    private double recentMbPerS;
 
     @Test
     void withNoAppendsThereIsNoLimit() {
@@ -19,160 +31,158 @@ class BackgroundBudgetTest {
         assertThat(budget.waitNs(Work.REPAIR, 0)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"12, 1", "125, 1", "1250, 1", "125, 100", "1250, 300"})
+    void besideALightPublisherItFillsTheLinkWithinTwoSeconds(double linkMbPerS, int everyMs) {
+        appendEveryMs = everyMs;
+        run(3, linkDelay(linkMbPerS, 0));
+        run(2, linkDelay(linkMbPerS, 0), Work.REPAIR);
+        assertThat(run(10, linkDelay(linkMbPerS, 0), Work.REPAIR)[0]).isGreaterThan(0.7 * linkMbPerS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12", "125", "1250"})
+    void besideABusyOneItTakesMostOfWhatIsLeftAndAddsLittleToTheTail(double linkMbPerS) {
+        run(3, linkDelay(linkMbPerS, 0.6));
+        double usualMs = p99Ms();
+        assertThat(run(30, linkDelay(linkMbPerS, 0.6), Work.REPAIR)[0]).isGreaterThan(0.65 * 0.4 * linkMbPerS);
+        assertThat(p99Ms()).isLessThan(1.5 * usualMs);
+    }
+
     @Test
     void itSettlesBelowTheRateThatDelaysAppends() {
-        appendAloneForAWhile();
-        assertThat(repairedMbPerS(mbPerS -> mbPerS > 50 ? 10 : 1)).isBetween(20.0, 50.0);
+        run(1, mb -> 1);
+        assertThat(run(8, mb -> recentMbPerS > 50 ? 10 : 1, Work.REPAIR)[0]).isBetween(20.0, 50.0);
     }
 
     @Test
     void itGrowsWhereTheDelayHasAnotherCause() {
-        appendAloneForAWhile();
-        assertThat(repairedMbPerS(mbPerS -> 10)).isGreaterThan(50);
+        run(1, mb -> 1);
+        assertThat(run(8, mb -> 10, Work.REPAIR)[0]).isGreaterThan(50);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPAIR", "REBALANCE", "CATCHING_UP"})
+    void itKeepsItsFloorWhileTheDelayKeepsRising(Work work) {
+        run(1, mb -> 1);
+        assertThat(run(8, mb -> 10 * Math.pow(10, nowNs / 1e9 - 1), work)[0]).isBetween(0.35, 1.0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPAIR", "CATCHING_UP"})
+    void noiseDoesNotHoldItAtItsFloorAndItStillYieldsToTheDelayThatItCauses(Work work) {
+        run(1, mb -> 1);
+        DoubleUnaryOperator noise = mb -> recentMbPerS > 50 ? 300 : nowNs / (50 * MS) % 5 == 0 ? 100 : 1;
+        run(16, noise, work);
+        assertThat(run(8, noise, work)[0]).isBetween(12.0, 50.0);
     }
 
     @Test
-    void itKeepsItsFloorWhileTheDelayKeepsRising() {
-        appendAloneForAWhile();
-        assertThat(repairedMbPerS(mbPerS -> Math.pow(10, nowNs / 1e9 - 1))).isBetween(0.35, 1.0);
-    }
-
-    @Test
-    void noiseDoesNotHoldALongRepairAtItsFloor() {
-        appendAloneForAWhile();
-        DoubleUnaryOperator noise = mbPerS -> nowNs / (50 * MS) % 5 == 0 ? 100 : 1;
-        repairedMbPerS(noise);
-        repairedMbPerS(noise);
-        assertThat(repairedMbPerS(noise)).isGreaterThan(12);
-    }
-
-    @Test
-    void norReadersWhoStillYieldToTheDelayThatTheyCause() {
-        appendAloneForAWhile();
-        DoubleUnaryOperator noise = mbPerS -> mbPerS > 50 ? 300 : nowNs / (50 * MS) % 5 == 0 ? 100 : 1;
-        workedMbPerS(Work.CATCHING_UP, noise);
-        workedMbPerS(Work.CATCHING_UP, noise);
-        assertThat(workedMbPerS(Work.CATCHING_UP, noise)).isBetween(8.0, 50.0);
-    }
-
-    @Test
-    void repairLeavesFullLinksToPublishersButOnlyForTenSeconds() {
-        appendAloneForAWhile();
-        // Credit holds delays level.
-        DoubleUnaryOperator pressed = mbPerS -> {
-            signal.setPressed(true, nowNs);
-            return 1;
-        };
-        assertThat(repairedMbPerS(pressed)).isBetween(0.35, 0.5);
-        repairedMbPerS(pressed);
-        assertThat(repairedMbPerS(pressed)).isGreaterThan(12);
-    }
-
-    @Test
-    void aSingleStallIsNoNoiseAndNoiseIsForgotten() {
-        UsualPeak noise = new UsualPeak();
-        noise.add(MS, 500 * MS);
-        noise.add(100 * MS, 500 * MS);
-        assertThat(noise.ns()).isEqualTo(MS);
-
-        noise.add(100 * MS, 500 * MS);
-        assertThat(noise.ns()).isEqualTo(100 * MS);
-
-        for (int i = 0; i < 10; i++) {
-            noise.add(MS, 500 * MS);
-        }
-        assertThat(noise.ns()).isEqualTo(MS);
-    }
-
-    @Test
-    void noiseIsForgottenAlsoWhileReadersRunAtSpeed() {
-        for (; nowNs < 3000 * MS; nowNs += MS) {
-            signal.onDelay(nowNs / (50 * MS) % 5 == 0 ? 100 * MS : MS, 0, nowNs);
-        }
-        for (; nowNs < 11_000 * MS; nowNs += MS) {
-            budget.spend(Work.CATCHING_UP, budget.waitNs(Work.CATCHING_UP, nowNs) == 0 ? 40_000 : 0, nowNs);
-            signal.onDelay(MS, 0, nowNs);
-        }
-        assertThat(workedMbPerS(Work.CATCHING_UP, mbPerS -> mbPerS > 50 ? 30 : 1))
+    void noiseIsForgottenAlsoWhileWorkRunsAtSpeed() {
+        run(3, mb -> nowNs / (50 * MS) % 5 == 0 ? 100 : 1);
+        run(12, mb -> recentMbPerS > 50 ? 30 : 1, Work.CATCHING_UP);
+        assertThat(run(8, mb -> recentMbPerS > 50 ? 30 : 1, Work.CATCHING_UP)[0])
                 .isBetween(8.0, 60.0);
     }
 
     @Test
-    void onlyReadersSpeedUpAsSoonAsAppendsStop() {
-        appendAloneForAWhile();
-        workWithoutAppendsFor(600);
-        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isGreaterThan(10 * budget.stepBytes(Work.REPAIR, 0));
+    void publishersThatLackHeadroomLeaveEachKindItsFloor() {
+        appendBytes = 100_000;
+        run(1, mb -> 1);
+        // Credit holds delays level.
+        DoubleUnaryOperator pressed = mb -> {
+            budget.onWriter(3, true, nowNs);
+            return 1;
+        };
+        assertThat(run(8, pressed, Work.REPAIR)[0]).isBetween(10.0, 14.0);
+        // One reader at the tail takes a third of what a broker stores.
+        assertThat(run(8, pressed, Work.CATCHING_UP)[0]).isBetween(45.0, 55.0);
     }
 
     @Test
-    void appendsThatHaveMovedToOtherNodesAreNoLull() {
-        appendAloneForAWhile();
-        for (int i = 0; i < 30; i++) {
-            budget.onLogGrew(nowNs);
-            workWithoutAppendsFor(50);
-        }
-        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isLessThan(128 << 10);
-        workWithoutAppendsFor(200);
-        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isGreaterThan(128 << 20);
+    void kindsGetEqualParts() {
+        run(3, linkDelay(125, 0));
+        double[] mbPerS = run(10, linkDelay(125, 0), Work.REPAIR, Work.CATCHING_UP, Work.REBALANCE);
+        assertThat(mbPerS[0]).isGreaterThan(25).isBetween(0.9 * mbPerS[1], 1.1 * mbPerS[1]);
+        assertThat(mbPerS[0]).isBetween(0.9 * mbPerS[2], 1.1 * mbPerS[2]);
     }
 
     @Test
-    void theGapsBetweenRareAppendsAreNoLull() {
-        for (int i = 0; i < 20; i++) {
-            signal.onDelay(MS, 0, nowNs);
-            nowNs += 100 * MS;
-        }
-        workWithoutAppendsFor(400);
-        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isEqualTo(budget.stepBytes(Work.REPAIR, 0));
+    void aHarmlessScrubDoesNotLetRepairStartAtItsRate() {
+        run(5, mb -> 1, Work.SCRUB);
+        assertThat(budget.stepBytes(Work.SCRUB)).isGreaterThan(100 * budget.stepBytes(Work.REPAIR));
     }
 
-    private void workWithoutAppendsFor(int ms) {
-        for (long endNs = nowNs + ms * MS; nowNs < endNs; nowNs += MS) {
-            for (Work work : Work.values()) {
-                budget.spend(work, budget.waitNs(work, nowNs) == 0 ? budget.stepBytes(work, 0) : 0, nowNs);
+    @Test
+    void appendsThatHaveMovedToOtherNodesStillSetALimit() {
+        run(1, mb -> 1);
+        for (int i = 0; i < 60; i++, nowNs += 50 * MS) {
+            budget.onLogGrew(0, nowNs);
+        }
+        assertThat(budget.stepBytes(Work.CATCHING_UP)).isLessThan(128 << 10);
+        budget.waitNs(Work.CATCHING_UP, nowNs + 1000 * MS);
+        assertThat(budget.stepBytes(Work.CATCHING_UP)).isGreaterThan(128 << 20);
+    }
+
+    @Test
+    void nodesThatShareABottleneckDoNotOutbidEachOther() {
+        List<BackgroundBudget> nodes = List.of(budget, new BackgroundBudget(), new BackgroundBudget());
+        DoubleUnaryOperator link = linkDelay(125, 0.6);
+        double usualMs = 0;
+        for (int ms = 0; ms < 120_000; ms++, nowNs += MS) {
+            double mb = 0;
+            for (int node = 0; node < nodes.size(); node++) {
+                mb += ms > 3000 * (1 + node) ? work(nodes.get(node), Work.REPAIR, nowNs + node * 700 * MS) : 0;
+            }
+            delaysMs.add(link.applyAsDouble(mb));
+            for (int node = 0; node < nodes.size(); node++) {
+                long ownNs = nowNs + node * 700 * MS;
+                nodes.get(node).onLogGrew(nowNs / MS, ownNs);
+                nodes.get(node).onDelay(Stage.WRITER, (long) (delaysMs.get(delaysMs.size() - 1) * MS), 0, ownNs);
+            }
+            usualMs = ms == 3000 ? p99Ms() : usualMs;
+        }
+        assertThat(p99Ms()).isLessThan(2 * usualMs);
+    }
+
+    /** Gives the delay in ms of an append of 5 to 10 ms, behind a link's queue, from the MB of work in the last ms. */
+    private DoubleUnaryOperator linkDelay(double mbPerS, double publishedShare) {
+        return mb -> {
+            double publishedMb = publishedShare * mbPerS / 1e3 * random.nextDouble(2);
+            queuedMb = Math.max(0, queuedMb + mb + publishedMb - mbPerS / 1e3);
+            return random.nextDouble(5, 10) + queuedMb / mbPerS * 1e3;
+        };
+    }
+
+    /** Does all that it may for some seconds, beside appends whose delay follows that work. Returns each kind's MB a second. */
+    private double[] run(int seconds, DoubleUnaryOperator delayMs, Work... kinds) {
+        double[] mbPerS = new double[kinds.length];
+        for (int ms = 0; ms < seconds * 1000; ms++, nowNs += MS) {
+            double mb = 0;
+            for (int kind = 0; kind < kinds.length; kind++) {
+                double its = work(budget, kinds[kind], nowNs);
+                mbPerS[kind] += its / seconds;
+                mb += its;
+            }
+            recentMbPerS += (mb * 1e3 - recentMbPerS) / 20;
+            double tookMs = delayMs.applyAsDouble(mb);
+            if (ms % appendEveryMs == 0) {
+                delaysMs.add(tookMs);
+                budget.onDelay(Stage.DISK, (long) (tookMs * MS), appendBytes, nowNs);
             }
         }
+        return mbPerS;
     }
 
-    private void appendAloneForAWhile() {
-        for (; nowNs < 1000 * MS; nowNs += MS) {
-            signal.onDelay(MS, 0, nowNs);
-        }
+    private static double work(BackgroundBudget budget, Work kind, long atNs) {
+        long bytes = budget.waitNs(kind, atNs) == 0 ? Math.min(budget.stepBytes(kind) / 2, 4 << 20) : 0;
+        budget.spend(kind, bytes, atNs);
+        return bytes / 1e6;
     }
 
-    private double repairedMbPerS(DoubleUnaryOperator delayMs) {
-        return workedMbPerS(Work.REPAIR, delayMs);
-    }
-
-    /** Does all that it may for eight seconds, beside appends whose delay in ms follows the rate of that work. */
-    private double workedMbPerS(Work work, DoubleUnaryOperator delayMs) {
-        double recentMbPerS = 0;
-        double totalMb = 0;
-        for (int ms = 0; ms < 8000; ms++, nowNs += MS) {
-            long bytes = budget.waitNs(work, nowNs) == 0 ? budget.stepBytes(work, 0) : 0;
-            budget.spend(work, bytes, nowNs);
-            recentMbPerS += (bytes / 1e3 - recentMbPerS) / 20;
-            totalMb += bytes / 1e6;
-            signal.onDelay((long) (delayMs.applyAsDouble(recentMbPerS) * MS), 0, nowNs);
-        }
-        return totalMb / 8;
-    }
-
-    @Test
-    void readersGainOnABrokerThatPublishesMostOfWhatItStores() {
-        BackgroundBudget busy = new BackgroundBudget();
-        BackgroundBudget.Signal delays = busy.signal();
-        long read = 0;
-        for (long ms = 0; ms < 6_000; ms++) {
-            long atNs = ms * 1_000_000;
-            delays.onPublished(80_000);
-            // The delay keeps rising, which holds readers at their floor.
-            delays.onDelay(1_000_000 + Math.max(0, ms - 1_000) * 100_000, 100_000, atNs);
-            while (ms >= 1_000 && busy.waitNs(BackgroundBudget.Work.CATCHING_UP, atNs) == 0) {
-                busy.spend(BackgroundBudget.Work.CATCHING_UP, 64 << 10, atNs);
-                read += ms >= 4_000 ? 64 << 10 : 0;
-            }
-        }
-        assertThat(read).isGreaterThan(2_000 * 80_000L * 5 / 4);
+    private double p99Ms() {
+        double p99 = delaysMs.stream().sorted().toList().get(delaysMs.size() * 99 / 100);
+        delaysMs.clear();
+        return p99;
     }
 }

@@ -3,6 +3,8 @@ package io.weft.protocol.segment;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.segment.Fetcher.Fetch;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 
 /** One request to one replica. Once it is overtaken, another replica has been asked in its place. */
 final class Attempt {
@@ -38,6 +40,15 @@ final class Attempt {
                                                 .sum()
                                         >= WASTED_BYTES))
                 && open.stream().allMatch(attempt -> attempt.fetch.isOver());
+    }
+
+    /** Those that were sent before a time. While a replica says to wait, those that it paces are not late: asking another would spend two budgets. */
+    static List<Attempt> overdue(Map<Integer, Attempt> byId, boolean keptWaiting, long beforeNs) {
+        return byId.entrySet().stream()
+                .takeWhile(each -> each.getValue().sentNs - beforeNs < 0)
+                .filter(each -> !keptWaiting || each.getKey() < 0)
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     void moveOn() {

@@ -50,6 +50,11 @@ public final class SegmentStreams {
         long waitNs(long nowNs);
 
         void spend(int bytes, long nowNs);
+
+        /** A longer answer would hold up publishers' bytes on the link. */
+        default long stepBytes() {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Hears of one stream, never inside a call to it. */
@@ -76,6 +81,10 @@ public final class SegmentStreams {
         Stream stream = new Stream(segment, from, sink);
         stream.extendTo(to);
         return stream;
+    }
+
+    private int stepBytes() {
+        return (int) Math.min(window.stepBytes(), Math.max(RequestWindow.LEAST_STEP_BYTES, pace.stepBytes()));
     }
 
     private void ask() {
@@ -145,7 +154,7 @@ public final class SegmentStreams {
         }
 
         private void askForPiece() {
-            int step = window.stepBytes();
+            int step = stepBytes();
             Piece piece = new Piece(asked, end - asked < step + Records.HEADER_BYTES ? end - asked : step);
             asked += piece.length;
             pieces.add(piece);
@@ -214,7 +223,7 @@ public final class SegmentStreams {
         /** The fetcher checks what it gets here, so it finds the replica that is at fault, and tells it. */
         private void mend(int upTo) {
             dropBegun();
-            int wanted = Math.min(upTo - checked, window.stepBytes());
+            int wanted = Math.min(upTo - checked, stepBytes());
             Piece piece = new Piece(checked, Math.max(Records.HEADER_BYTES, wanted));
             mending = true;
             pieces.addFirst(piece);

@@ -164,8 +164,9 @@ final class Source {
         boolean silent = health.isSilent(nowNs, patienceNs);
         // One that is answering may only have a long queue, and asking twice would lengthen the others'.
         long overdueNs = silent ? 0 : 4 * patienceNs;
-        boolean late =
-                !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
+        boolean queued = session != null && session.connection().isKeptWaiting();
+        List<Attempt> overdue = Attempt.overdue(attempts, queued, nowNs - overdueNs);
+        boolean late = !overdue.isEmpty();
         if (session != null
                 && (Attempt.areWasted(attempts.values(), late, session.connection(), nowNs)
                         || (late && health.quietNs(nowNs) > Patience.LAST_NS))) {
@@ -173,10 +174,9 @@ final class Source {
         }
         if (late && wasLate) {
             health.shun(nowNs);
-            for (Attempt attempt : List.copyOf(attempts.values())) {
+            for (Attempt attempt : overdue) {
                 long waitedNs = nowNs - attempt.sentNs;
-                if (waitedNs > overdueNs
-                        && !attempt.overtaken
+                if (!attempt.overtaken
                         && (silent
                                 || waitedNs > Patience.LAST_NS
                                 || fetcher.hedges.trySpendAll(attempt.length, nowNs))) {

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.BackgroundBudget;
-import io.weft.core.store.SegmentStore;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimWorld;
 import java.util.IntSummaryStatistics;
@@ -20,16 +19,18 @@ class CatchUpQueueTest {
     private final BackgroundBudget budget = new BackgroundBudget();
 
     @Test
-    void aLongFetchHasItsTurnAmongManyShortOnes() {
+    void sessionsGetEqualBytesWhateverTheSizeOfTheirFetchesAndAllAreCharged() {
         delayAppends();
-        for (int i = 0; i < 50; i++) {
-            keepFetching(64 << 10);
-        }
-        world.run(ofSeconds(2));
+        List<int[]> shortOnes =
+                IntStream.range(0, 10).mapToObj(i -> keepFetching(16 << 10)).toList();
+        int[] longOnes = keepFetching(128 << 10);
 
-        int[] served = keepFetching(256 << 10);
-        world.run(ofSeconds(6));
-        assertThat(served[0]).isPositive();
+        world.run(ofSeconds(20));
+
+        assertThat(longOnes[0]).isGreaterThan(3);
+        assertThat(shortOnes)
+                .allSatisfy(served -> assertThat(served[0] / 8).isBetween(longOnes[0] - 1, longOnes[0] + 1));
+        assertThat(11L * longOnes[0] << 17).isLessThan(2 * 20 * BackgroundBudget.LEAST_BYTES_PER_S);
     }
 
     @Test
@@ -63,41 +64,13 @@ class CatchUpQueueTest {
         assertThat(served[0]).isPositive();
     }
 
-    @Test
-    void theEndOfOneSegmentDoesNotEndThePacing() {
-        CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
-        assertThat(queue.isBehind(writtenAgo(2000), 0, false)).isTrue();
-        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
-        assertThat(queue.isBehind(writtenAgo(1000), 0, false)).isTrue();
-
-        world.run(ofSeconds(2));
-
-        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
-        assertThat(queue.isBehind(writtenAgo(1000), 0, false)).isFalse();
-    }
-
-    @Test
-    void theNewestBytesPassHeldFetchesOnlyForAPeerThatCannotMarkThem() {
-        CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
-        assertThat(queue.isBehind(writtenAgo(0), 0, true)).isFalse();
-
-        queue.add(() -> {}, 1 << 20, 1 << 20);
-
-        assertThat(queue.isBehind(writtenAgo(0), 0, false)).isFalse();
-        assertThat(queue.isBehind(writtenAgo(0), 0, true)).isTrue();
-    }
-
-    private SegmentStore.CopyState writtenAgo(long millis) {
-        record State(int readableBytes, boolean hasBatches, long writtenNs) implements SegmentStore.CopyState {}
-        return new State(0, true, loop.nowNs() - millis * MS);
-    }
-
     private void delayAppends() {
-        BackgroundBudget.Signal appends = budget.signal();
         int[] ticks = {0};
         // The delay keeps rising, which holds the budget near its floor.
-        loop.execute(() ->
-                loop.every(MS, () -> appends.onDelay((long) (MS * Math.pow(4, ++ticks[0] / 1e3)), 0, loop.nowNs())));
+        loop.execute(() -> loop.every(
+                MS,
+                () -> budget.onDelay(
+                        BackgroundBudget.Stage.DISK, (long) (MS * Math.pow(4, ++ticks[0] / 1e3)), 0, loop.nowNs())));
         world.run(ofSeconds(1));
     }
 

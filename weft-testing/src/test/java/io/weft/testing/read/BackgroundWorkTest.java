@@ -27,7 +27,7 @@ class BackgroundWorkTest {
     @MethodSource("seeds")
     void aReaderTwentySecondsBehind(long seed) {
         Scene scene = loaded(seed, 20_000);
-        double usualMs = p99Ms(scene);
+        double usualMs = scene.takeAckP99Ms();
         App app = scene.app("late", reader -> reader.from(0));
         assertHarmless("A reader 20 s behind", scene, usualMs, () -> app.reader.position() >= scene.end());
     }
@@ -38,7 +38,7 @@ class BackgroundWorkTest {
         Scene scene = loaded(seed, 3000);
         long end = scene.end();
         scene.run(4000);
-        double usualMs = p99Ms(scene);
+        double usualMs = scene.takeAckP99Ms();
         List<App> apps = IntStream.range(0, 10)
                 .mapToObj(i -> scene.app("replay" + i, reader -> reader.from(0)))
                 .toList();
@@ -57,7 +57,7 @@ class BackgroundWorkTest {
         scene.run(1500);
         scene.ackLatenciesNs.clear();
         scene.run(3000);
-        double usualMs = p99Ms(scene);
+        double usualMs = scene.takeAckP99Ms();
         scene.runUntil("repair begins", () -> cluster.metric("weft.store.repaired.bytes") > 0);
         assertHarmless("Repair", scene, usualMs, () -> cluster.status().underReplicatedSegments() == 0);
     }
@@ -106,14 +106,9 @@ class BackgroundWorkTest {
             assertThat(tenths).as("tenths of a second").isLessThan(600);
             scene.run(100);
         }
-        double duringMs = p99Ms(scene);
+        double duringMs = scene.takeAckP99Ms();
         System.out.printf(
                 "%s: p99 %.1f ms and then %.1f, for %.1f s (simulated)%n", work, usualMs, duringMs, tenths / 10.0);
         assertThat(duringMs).isLessThan(1.5 * usualMs);
-    }
-
-    private static double p99Ms(Scene scene) {
-        List<Long> sorted = scene.ackLatenciesNs.stream().sorted().toList();
-        return sorted.get(sorted.size() * 99 / 100) / 1e6;
     }
 }

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.client.Publisher;
 import io.weft.client.ReaderBuilder;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Stage;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -101,11 +102,11 @@ class LateReadersTest {
         Scene scene = loaded();
         scene.run(10_000);
         onEachBudget(scene.cluster, (loop, budget) -> {
-            BackgroundBudget.Signal delays = budget.signal();
             long beganNs = loop.nowNs();
             loop.every(
                     MS,
-                    () -> delays.onDelay((long) (MS * Math.pow(4, (loop.nowNs() - beganNs) / 1e9)), 0, loop.nowNs()));
+                    () -> budget.onDelay(
+                            Stage.DISK, (long) (MS * Math.pow(4, (loop.nowNs() - beganNs) / 1e9)), 0, loop.nowNs()));
         });
         List<App> members = IntStream.range(0, 8)
                 .mapToObj(i -> scene.app(

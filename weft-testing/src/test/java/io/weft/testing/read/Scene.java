@@ -183,6 +183,13 @@ public final class Scene {
         }
     }
 
+    /** That of the acknowledgements since the last call. */
+    public double takeAckP99Ms() {
+        List<Long> sorted = ackLatenciesNs.stream().sorted().toList();
+        ackLatenciesNs.clear();
+        return sorted.get(sorted.size() * 99 / 100) / 1e6;
+    }
+
     /** The payload bytes that have left the brokers for readers and relays. */
     public long bytesFromBrokers() {
         return cluster.machines().subList(0, 3).stream()

@@ -302,13 +302,9 @@ public final class ArchiveServer implements ArchivedCounts {
     }
 
     private CompletableFuture<Void> budgetTurn(Loop loop) {
-        BackgroundBudget.Turn turn = host.background().queue(BackgroundBudget.Work.CATCHING_UP, 0);
-        return Steps.repeat(loop, () -> {
-            long waitNs = turn.waitNs(loop.nowNs());
-            return waitNs == 0
-                    ? completedFuture(false)
-                    : CompletableFuture.supplyAsync(() -> true, task -> loop.schedule(waitNs, task));
-        });
+        CompletableFuture<Void> come = new CompletableFuture<>();
+        host.background().queue(BackgroundBudget.Work.CATCHING_UP, 0).await(loop, () -> come.complete(null));
+        return come;
     }
 
     private static CompletableFuture<Kept> kept(ArchiveSources sources, List<String> topics, int release) {
