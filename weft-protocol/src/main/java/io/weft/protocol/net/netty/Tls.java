@@ -1,5 +1,7 @@
 package io.weft.protocol.net.netty;
 
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -9,18 +11,36 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** TLS 1.3 from PEM files, trusting one CA alone. It runs on BoringSSL if that is on the class path, and else on the JDK. */
 public final class Tls {
+    /** The organizational unit that marks a certificate as a node's. */
+    public static final String NODE_UNIT = "weft-node";
+
+    /**
+     * The protocol that whoever has such a certificate offers with ALPN, in the clear. It gives a place in the nodes' {@link
+     * HandshakeQueue}, and no right. No host can have this name.
+     */
+    static final String NODE_HINT = "weft/node";
+
     private static final String PROTOCOL = "TLSv1.3";
 
     private Tls() {}
 
     /** The connecting side, which checks the host's name. The certificate and its key are optional. */
     public static SslContext client(Path ca, @Nullable Path certificate, @Nullable Path key) throws IOException {
+        ApplicationProtocolConfig hint = certificate != null && isOfNode(certificate)
+                ? new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        NODE_HINT)
+                : ApplicationProtocolConfig.DISABLED;
         return build(
                 () -> SslContextBuilder.forClient()
+                        .applicationProtocolConfig(hint)
                         .keyManager(
                                 certificate == null ? null : certificate.toFile(), key == null ? null : key.toFile())
                         .endpointIdentificationAlgorithm("HTTPS"),
@@ -39,9 +59,14 @@ public final class Tls {
                 key);
     }
 
-    /** The handler for an accepted socket. */
-    public static SslHandler accepting(SslContext context) {
-        return new TlsHandler(context.newHandler(Transport.ALLOCATOR));
+    private static boolean isOfNode(Path certificate) throws IOException {
+        return Pem.certificates(certificate).get(0).getSubjectX500Principal().getName().contains("OU=" + NODE_UNIT);
+    }
+
+    /** Null without TLS, and until an accepted socket's handshake has ended. */
+    public static @Nullable SSLSession sessionOf(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return tls == null ? null : tls.engine().getSession();
     }
 
     static SslHandler connecting(SslContext context, InetSocketAddress peer) {
