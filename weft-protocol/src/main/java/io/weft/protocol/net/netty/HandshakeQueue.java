@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A handshake that has begun goes on before another begins.
- *   <li>The host with the fewest that wait is next, so that a crowd keeps no probe and no lone client out.
- *   <li>A host's newest is first. In a long queue the oldest is about to give up, and would do so during its turn.
+ *   <li>Each origin has a line, and the shortest is next, so that a crowd keeps no probe and no lone client out.
+ *   <li>A line's newest is first. In a long one the oldest is about to give up, and would do so during its turn.
  *   <li>While nobody is {@linkplain #onAdmitted admitted}, handshakes only lead to refusals, and get a small part of one core.
  * </ul>
  */
@@ -31,9 +31,9 @@ final class HandshakeQueue {
     private final int mostThreads;
     private final boolean rests;
     private final Queue<Runnable> begun = new ArrayDeque<>();
-    private final Map<Object, Host> hosts = new HashMap<>();
-    private final TreeSet<Host> order = new TreeSet<>(Comparator.<Host>comparingInt(host -> host.waiting.size())
-            .thenComparingLong(host -> -host.waiting.lastKey()));
+    private final Map<Object, Line> lines = new HashMap<>();
+    private final TreeSet<Line> order = new TreeSet<>(Comparator.<Line>comparingInt(line -> line.waiting.size())
+            .thenComparingLong(line -> -line.waiting.lastKey()));
     private long arrivals;
     private int running;
 
@@ -41,14 +41,14 @@ final class HandshakeQueue {
     private long dueNs;
 
     /** A first step's place in the queue. */
-    record Ticket(Object host, long arrival) {}
+    record Place(Object origin, long arrival) {}
 
-    private static final class Host {
+    private static final class Line {
         final TreeMap<Long, Runnable> waiting = new TreeMap<>();
-        final Object address;
+        final Object origin;
 
-        Host(Object address) {
-            this.address = address;
+        Line(Object origin) {
+            this.origin = origin;
         }
     }
 
@@ -61,15 +61,15 @@ final class HandshakeQueue {
     }
 
     /** No step may throw. */
-    synchronized Ticket begin(Object address, Runnable step) {
-        Host host = hosts.computeIfAbsent(address, Host::new);
-        if (!host.waiting.isEmpty()) {
-            order.remove(host);
+    synchronized Place begin(Object origin, Runnable step) {
+        Line line = lines.computeIfAbsent(origin, Line::new);
+        if (!line.waiting.isEmpty()) {
+            order.remove(line);
         }
-        host.waiting.put(++arrivals, step);
-        order.add(host);
+        line.waiting.put(++arrivals, step);
+        order.add(line);
         addThread();
-        return new Ticket(address, arrivals);
+        return new Place(origin, arrivals);
     }
 
     synchronized void goOn(Runnable step) {
@@ -79,17 +79,17 @@ final class HandshakeQueue {
     }
 
     /** Takes a step out of the queue. Returns it, or null if it has had its turn. */
-    synchronized @Nullable Runnable remove(Ticket ticket) {
-        Host host = hosts.get(ticket.host);
-        if (host == null) {
+    synchronized @Nullable Runnable remove(Place place) {
+        Line line = lines.get(place.origin);
+        if (line == null) {
             return null;
         }
-        order.remove(host);
-        Runnable step = host.waiting.remove(ticket.arrival);
-        if (host.waiting.isEmpty()) {
-            hosts.remove(ticket.host);
+        order.remove(line);
+        Runnable step = line.waiting.remove(place.arrival);
+        if (line.waiting.isEmpty()) {
+            lines.remove(place.origin);
         } else {
-            order.add(host);
+            order.add(line);
         }
         return step;
     }
@@ -135,7 +135,7 @@ final class HandshakeQueue {
             running--;
             return null;
         }
-        Host host = order.first();
-        return remove(new Ticket(host.address, host.waiting.lastKey()));
+        Line line = order.first();
+        return remove(new Place(line.origin, line.waiting.lastKey()));
     }
 }

@@ -5,7 +5,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -52,7 +55,7 @@ final class ServerHandshake {
                 handler.engine().beginHandshake();
             }
             run(handler.engine(), records, answer);
-            return null;
+            return isDone ? checkCertificate(handler.engine(), answer) : null;
         } catch (SSLException | RuntimeException | Error e) {
             try {
                 if (handler != null) {
@@ -104,6 +107,19 @@ final class ServerHandshake {
                 }
                 records.skipBytes(result.bytesConsumed());
             }
+        }
+    }
+
+    /** A ticket stands for a certificate that was good when it was shown, and must not outlast that. */
+    private static @Nullable Throwable checkCertificate(SSLEngine engine, ByteBuf answer) {
+        try {
+            ((X509Certificate) engine.getSession().getPeerCertificates()[0]).checkValidity();
+            return null;
+        } catch (SSLPeerUnverifiedException hasNone) {
+            return null;
+        } catch (CertificateException e) {
+            answer.clear(); // It may have new tickets.
+            return new SSLException(e);
         }
     }
 

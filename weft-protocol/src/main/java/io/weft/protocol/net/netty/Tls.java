@@ -1,6 +1,14 @@
 package io.weft.protocol.net.netty;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
+import java.security.SecureRandom;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -23,7 +31,13 @@ public final class Tls {
      * The protocol that whoever has such a certificate offers with ALPN, in the clear. It gives a place in the nodes' {@link
      * HandshakeQueue}, and no right. No host can have this name.
      */
-    static final String NODE_HINT = "weft/node";
+    private static final String NODE_HINT = "weft/node";
+
+    /** Every ticket begins with this, in the clear. */
+    private static final byte[] TICKET_NAME = secret(OpenSslSessionTicketKey.NAME_SIZE);
+
+    /** Each connection uses one ticket and brings two. */
+    private static final int MOST_TICKETS = 2048;
 
     private static final String PROTOCOL = "TLSv1.3";
 
@@ -41,6 +55,7 @@ public final class Tls {
         return build(
                 () -> SslContextBuilder.forClient()
                         .applicationProtocolConfig(hint)
+                        .sessionCacheSize(MOST_TICKETS)
                         .keyManager(
                                 certificate == null ? null : certificate.toFile(), key == null ? null : key.toFile())
                         .endpointIdentificationAlgorithm("HTTPS"),
@@ -49,14 +64,40 @@ public final class Tls {
                 key);
     }
 
-    /** The accepting side. A peer need not have a certificate, but one that it shows must be the CA's. */
+    /**
+     * The accepting side. A peer need not have a certificate, but one that it shows must be the CA's. It gets tickets, with which its
+     * next connections need no signature. Their keys end with the process. The JDK's TLS does that by itself.
+     */
     public static SslContext server(Path ca, Path certificate, Path key) throws IOException {
-        return build(
+        SslContext context = build(
                 () -> SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                         .clientAuth(ClientAuth.OPTIONAL),
                 ca,
                 certificate,
                 key);
+        if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+            sessions.setTicketKeys(new OpenSslSessionTicketKey(
+                    TICKET_NAME,
+                    secret(OpenSslSessionTicketKey.HMAC_KEY_SIZE),
+                    secret(OpenSslSessionTicketKey.AES_KEY_SIZE)));
+        }
+        return context;
+    }
+
+    /** Whether a handshake's first record claims to be a node's. */
+    static boolean hasNodeHint(ByteBuf hello) {
+        return ByteBufUtil.indexOf(Unpooled.copiedBuffer(NODE_HINT, US_ASCII), hello) >= 0;
+    }
+
+    /** Whether it seems to have a ticket of this process. */
+    static boolean hasTicket(ByteBuf hello) {
+        return ByteBufUtil.indexOf(Unpooled.wrappedBuffer(TICKET_NAME), hello) >= 0;
+    }
+
+    private static byte[] secret(int length) {
+        byte[] bytes = new byte[length];
+        new SecureRandom().nextBytes(bytes);
+        return bytes;
     }
 
     private static boolean isOfNode(Path certificate) throws IOException {

@@ -1,7 +1,5 @@
 package io.weft.protocol.net.netty;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,6 +11,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.weft.protocol.time.Times;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes an accepted socket through its TLS handshake, and then leaves a {@link TlsHandler} in its place. The socket's loop only carries
- * bytes, and sees the peer leave. The work is done in a {@link HandshakeQueue}: that of the nodes if the first record has {@link
- * Tls#NODE_HINT}, and otherwise that of the clients.
+ * bytes, and sees the peer leave. The work is done in a {@link HandshakeQueue}: that of the nodes if the first record says
+ * that it is a node's, and otherwise that of the clients.
  */
 public final class TlsAcceptor extends ChannelDuplexHandler {
     /** More than any record. What follows it stays in the socket for now. */
@@ -33,7 +32,7 @@ public final class TlsAcceptor extends ChannelDuplexHandler {
     private final ServerHandshake handshake;
     private final ByteBuf input = Unpooled.buffer(0);
     private @Nullable HandshakeQueue queue;
-    private HandshakeQueue.@Nullable Ticket ticket;
+    private HandshakeQueue.@Nullable Place place;
     private @Nullable Future<?> timeout;
 
     /** Whether a step is queued or runs. That has the handshake to itself. */
@@ -41,6 +40,9 @@ public final class TlsAcceptor extends ChannelDuplexHandler {
 
     private boolean hasPaused;
     private volatile boolean awaitsTurn;
+
+    /** Handshakes with a ticket are cheap, so their line stays short, and is served first. */
+    private record Origin(@Nullable InetAddress host, boolean hasTicket) {}
 
     public TlsAcceptor(SslContext context, ConnectionLimit limit) {
         this.handshake = new ServerHandshake(context);
@@ -61,7 +63,7 @@ public final class TlsAcceptor extends ChannelDuplexHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         Objects.requireNonNull(timeout).cancel(false);
-        if (!isBusy || (queue != null && ticket != null && queue.remove(ticket) != null)) {
+        if (!isBusy || (queue != null && place != null && queue.remove(place) != null)) {
             handshake.release();
         }
     }
@@ -107,11 +109,11 @@ public final class TlsAcceptor extends ChannelDuplexHandler {
             queue.goOn(step);
             return;
         }
-        boolean isNode = ByteBufUtil.indexOf(Unpooled.copiedBuffer(Tls.NODE_HINT, US_ASCII), records) >= 0;
+        boolean isNode = Tls.hasNodeHint(records);
         awaitsTurn = !isNode;
         queue = limit.handshakesOf(isNode);
-        ticket = queue.begin(
-                context.channel().remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : "", step);
+        InetAddress host = context.channel().remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : null;
+        place = queue.begin(new Origin(host, Tls.hasTicket(records)), step);
     }
 
     /** On a thread of the queue. */
