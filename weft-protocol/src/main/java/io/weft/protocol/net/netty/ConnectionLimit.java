@@ -26,7 +26,8 @@ public final class ConnectionLimit {
     private static final int MOST_FOR_ADMINS = 32;
 
     /** So a crowd that connects leaves half of the processors to those that have. */
-    private static final int HANDSHAKE_THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    private static final int HANDSHAKE_THREADS =
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
     private final NodeConnectionLimit nodes = new NodeConnectionLimit();
     private final HandshakeQueue nodeHandshakes = new HandshakeQueue("tls-nodes", HANDSHAKE_THREADS, false);

@@ -152,7 +152,9 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         }
         if (first.getByte(first.readerIndex()) == TLS_HANDSHAKE_RECORD) {
             isSecure = true;
-            channel.pipeline().addFirst(new TlsAcceptor(context, listener.options().clients())).fireChannelRead(first);
+            channel.pipeline()
+                    .addFirst(new TlsAcceptor(context, listener.options().clients()))
+                    .fireChannelRead(first);
         } else {
             first.release();
             turnAway(
@@ -192,9 +194,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         boolean mayOmit =
                 greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
         if (mayOmit || greeting.clusterId().equals(ours)) {
-            listener.options()
-                    .gate()
-                    .check(greeting, Tls.sessionOf(channel), this);
+            listener.options().gate().check(greeting, Tls.sessionOf(channel), this);
         } else {
             turnAway(
                     Failure.Code.DENIED,

@@ -80,7 +80,8 @@ public final class PendingHandshakes {
     private void makeRoom() {
         if (!hasRoom()) {
             sockets.entrySet().stream()
-                    .filter(guest -> loop.nowNs() - guest.getValue().sinceNs > STAY_NS || TlsAcceptor.awaitsTurn(guest.getKey()))
+                    .filter(guest ->
+                            loop.nowNs() - guest.getValue().sinceNs > STAY_NS || TlsAcceptor.awaitsTurn(guest.getKey()))
                     .findFirst()
                     .map(Map.Entry::getKey)
                     .ifPresent(socket -> {

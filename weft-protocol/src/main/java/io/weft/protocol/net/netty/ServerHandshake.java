@@ -8,11 +8,11 @@ import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,8 @@ final class ServerHandshake {
                         records.nioBuffer(records.readerIndex(), length),
                         SCRATCH.get().clear());
                 check(result);
-                if (result.bytesProduced() > 0 || (result.bytesConsumed() == 0 && result.getHandshakeStatus() == status)) {
+                if (result.bytesProduced() > 0
+                        || (result.bytesConsumed() == 0 && result.getHandshakeStatus() == status)) {
                     throw new SSLException("a record does not belong in the handshake");
                 }
                 records.skipBytes(result.bytesConsumed());

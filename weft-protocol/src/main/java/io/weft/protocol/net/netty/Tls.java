@@ -6,11 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.OpenSslSessionTicketKey;
-import java.security.SecureRandom;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -18,6 +17,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,12 @@ public final class Tls {
      */
     private static final String NODE_HINT = "weft/node";
 
+    private static final ApplicationProtocolConfig OFFER_OF_NODES = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            NODE_HINT);
+
     /** Every ticket begins with this, in the clear. */
     private static final byte[] TICKET_NAME = secret(OpenSslSessionTicketKey.NAME_SIZE);
 
@@ -45,23 +54,17 @@ public final class Tls {
 
     /** The connecting side, which checks the host's name. The certificate and its key are optional. */
     public static SslContext client(Path ca, @Nullable Path certificate, @Nullable Path key) throws IOException {
-        ApplicationProtocolConfig hint = certificate != null && isOfNode(certificate)
-                ? new ApplicationProtocolConfig(
-                        ApplicationProtocolConfig.Protocol.ALPN,
-                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                        NODE_HINT)
-                : ApplicationProtocolConfig.DISABLED;
+        List<X509Certificate> chain = certificate == null ? null : Pem.certificates(certificate);
+        PrivateKey own = key == null ? null : Pem.key(key);
+        boolean isNode = chain != null
+                && chain.get(0).getSubjectX500Principal().getName().contains("OU=" + NODE_UNIT);
         return build(
                 () -> SslContextBuilder.forClient()
-                        .applicationProtocolConfig(hint)
+                        .applicationProtocolConfig(isNode ? OFFER_OF_NODES : ApplicationProtocolConfig.DISABLED)
                         .sessionCacheSize(MOST_TICKETS)
-                        .keyManager(
-                                certificate == null ? null : certificate.toFile(), key == null ? null : key.toFile())
+                        .keyManager(own, chain == null ? null : chain.toArray(X509Certificate[]::new))
                         .endpointIdentificationAlgorithm("HTTPS"),
-                ca,
-                certificate,
-                key);
+                ca);
     }
 
     /**
@@ -69,12 +72,9 @@ public final class Tls {
      * next connections need no signature. Their keys end with the process. The JDK's TLS does that by itself.
      */
     public static SslContext server(Path ca, Path certificate, Path key) throws IOException {
-        SslContext context = build(
-                () -> SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                        .clientAuth(ClientAuth.OPTIONAL),
-                ca,
-                certificate,
-                key);
+        List<X509Certificate> chain = Pem.certificates(certificate);
+        PrivateKey own = Pem.key(key);
+        SslContext context = build(() -> SslContextBuilder.forServer(own, chain).clientAuth(ClientAuth.OPTIONAL), ca);
         if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
             sessions.setTicketKeys(new OpenSslSessionTicketKey(
                     TICKET_NAME,
@@ -100,10 +100,6 @@ public final class Tls {
         return bytes;
     }
 
-    private static boolean isOfNode(Path certificate) throws IOException {
-        return Pem.certificates(certificate).get(0).getSubjectX500Principal().getName().contains("OU=" + NODE_UNIT);
-    }
-
     /** Null without TLS, and until an accepted socket's handshake has ended. */
     public static @Nullable SSLSession sessionOf(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
@@ -120,14 +116,8 @@ public final class Tls {
         }
     }
 
-    private static SslContext build(
-            Supplier<SslContextBuilder> builder, Path ca, @Nullable Path certificate, @Nullable Path key)
-            throws IOException {
-        for (Path file : new Path[] {ca, certificate, key}) {
-            if (file != null) {
-                requireReadable(file);
-            }
-        }
+    private static SslContext build(Supplier<SslContextBuilder> builder, Path ca) throws IOException {
+        requireReadable(ca);
         try {
             return builder.get().trustManager(ca.toFile()).protocols(PROTOCOL).build();
         } catch (IllegalArgumentException e) {

@@ -112,7 +112,8 @@ public final class TlsAcceptor extends ChannelDuplexHandler {
         boolean isNode = Tls.hasNodeHint(records);
         awaitsTurn = !isNode;
         queue = limit.handshakesOf(isNode);
-        InetAddress host = context.channel().remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : null;
+        InetAddress host =
+                context.channel().remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : null;
         place = queue.begin(new Origin(host, Tls.hasTicket(records)), step);
     }
 

@@ -77,7 +77,10 @@ final class UnfinishedDials {
 
         @Override
         public void close(ChannelHandlerContext context, ChannelPromise promise) {
-            if (isOld || !channel.isActive() || tls.handshakeFuture().isDone() || kept.putIfAbsent(address, this) != null) {
+            if (isOld
+                    || !channel.isActive()
+                    || tls.handshakeFuture().isDone()
+                    || kept.putIfAbsent(address, this) != null) {
                 context.close(promise);
                 return;
             }
@@ -85,7 +88,10 @@ final class UnfinishedDials {
             dropWrites();
             context.pipeline().remove(SocketConnection.class);
             tls.decryptInto(null);
-            channel.config().setAutoRead(true).<ReadPlan>getRecvByteBufAllocator().readInto(ReadPlan.SMALL);
+            channel.config()
+                    .setAutoRead(true)
+                    .<ReadPlan>getRecvByteBufAllocator()
+                    .readInto(ReadPlan.SMALL);
             promise.trySuccess();
         }
 
