@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.catalog.FirstRelief;
 import io.weft.core.catalog.Retention;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
@@ -11,7 +12,7 @@ import java.util.Optional;
  * Cuts the log into ranges for one track of copies. The root does not know how many bytes a range holds, so it goes by the last one.
  *
  * <p>The whole log, and topics that are compacted or have their keys indexed, are copied within seconds. Other topics are copied only once the log's start comes near, so one
- * that keeps less than the log does is never copied.
+ * that keeps less than the log does is never copied. Without an object store, the log's oldest part is also copied before the disks fill.
  */
 final class RangeCutter {
     /** What a range's files should take in segments. A few such fit in the disks' reserved space. */
@@ -36,11 +37,15 @@ final class RangeCutter {
 
     private long copiedNs;
 
+    /** When it may next look whether the disks are filling. */
+    private long roomCheckNs;
+
     RangeCutter(Loop loop, ArchiveRegistry archive, Task.Track track) {
         this.loop = loop;
         this.archive = archive;
         this.track = track;
         this.copiedNs = loop.nowNs();
+        this.roomCheckNs = copiedNs;
     }
 
     static long rangeBytes(boolean usesObjectStore) {
@@ -74,6 +79,9 @@ final class RangeCutter {
         }
         stayAheadOfTrims(from, end);
         boolean isEager = track.kind() != Task.Kind.COPY_LAZILY;
+        if (!isEager && !archive.hasWholeLog() && loop.nowNs() - roomCheckNs >= 0) {
+            stayAheadOfFullDisks();
+        }
         if (isEager && leases.isEmpty() && loop.nowNs() - copiedNs > LONGEST_WAIT_NS) {
             wanted = end;
         }
@@ -91,6 +99,14 @@ final class RangeCutter {
         if (due > start && from < due + lead && wanted < due + lead) {
             wanted = due + 2 * lead;
         }
+    }
+
+    /** On full disks a copy has only half of the reserve, which others may have taken, and a trim needs the copy first. */
+    private void stayAheadOfFullDisks() {
+        FirstRelief relief = archive.catalog.firstRelief();
+        boolean isNear = relief.isNear();
+        wanted = isNear ? Math.max(wanted, relief.position()) : wanted;
+        roomCheckNs = loop.nowNs() + (isNear ? LONGEST_WAIT_NS : Archiver.TICK_NS);
     }
 
     /** A job counts the messages that it reads, so it must begin afresh after a hole in the whole log's files. It reads no gap. */

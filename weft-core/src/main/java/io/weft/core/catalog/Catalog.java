@@ -347,6 +347,10 @@ public final class Catalog implements RootPart {
         return Shortage.in(root.view()).waitingFor();
     }
 
+    public FirstRelief firstRelief() {
+        return new FirstRelief(root, settings, closed, retention, freeSpace);
+    }
+
     public ExcessWatch excess() {
         return excess;
     }

@@ -157,7 +157,7 @@ public final class Retention {
         return oldest.size() < MAX_TRIMMED_AT_ONCE ? position : endOf(oldest);
     }
 
-    private long endOf(LongList segments) {
+    long endOf(LongList segments) {
         return segments.longStream()
                 .map(segment -> closed.age(segment) + 1)
                 .max()

@@ -1,5 +1,8 @@
 package io.weft.testing.archive;
 
+import static java.time.Duration.ofMillis;
+import java.time.Duration;
+import static java.time.Duration.ofSeconds;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -17,7 +20,26 @@ class TrimOfFullDisksTest {
         log.create("audit", KeptLog.FOR_EVER);
     }
 
-    /** Another program takes the reserve here, as groups' commits can. */
+    @Test
+    void whatATrimNeedsIsCopiedWhileTheDisksStillHaveRoom() {
+        leave(10 << 20);
+        log.publish("audit", 100);
+        fill(ofMillis(200));
+        log.cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
+
+        assertTrims();
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    void roomyDisksGetNoSuchCopy() {
+        log.publish("audit", 100);
+        log.world.run(ofSeconds(60));
+
+        assertThat(log.awaitArchive("it is in use", archive -> true).bytes()).isZero();
+    }
+
+    /** Another program takes the reserve here, before any broker has reported that its disk is filling. */
     @Test
     @ExpectedToFail(
             value = "journal/bugs/record-kept-message-blocks-trim-of-full-disks.md",
@@ -25,19 +47,23 @@ class TrimOfFullDisksTest {
     void oneKeptMessageDoesNotBlockItWhenTheReserveIsGone() {
         log.publish("audit", 1);
         leave(10 << 20);
-        fill();
+        fill(Duration.ZERO);
         log.cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
 
         assertTrims();
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
     }
 
-    private void fill() {
+    private void fill(Duration pause) {
         Publisher publisher = log.cluster.await(log.weft.publisher().openAsync());
         byte[] noise = new byte[30_000];
         Throwable refusal = catchThrowable(() -> {
             for (int sent = 0; sent < 10_000; sent++) {
                 log.world.random().nextBytes(noise);
                 log.cluster.await(publisher.publish("plain", noise));
+                if (!pause.isZero()) {
+                    log.world.run(pause);
+                }
             }
         });
         if (refusal == null || !refusal.getMessage().contains("full")) {
