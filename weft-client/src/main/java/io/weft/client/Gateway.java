@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.client.context.BoundLoop;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.PublishLoop;
@@ -76,6 +77,10 @@ public final class Gateway {
     /** Fails as {@code FENCED} unless the identity is a name's current one, and as {@code DENIED} unless it is this client's user's. */
     public static CompletableFuture<?> checkOwner(Weft weft, long publisher) {
         return weft.ask(NameNote.read(publisher));
+    }
+
+    public static CompletableFuture<AskOutcome.SequenceUse> outcome(Weft weft, long publisher, long sequence) {
+        return weft.ask(new AskOutcome(publisher, sequence));
     }
 
     public static <R> CompletableFuture<R> ask(Weft weft, TransactionMessages.TransactionRequest<R> request) {

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.Drained;
@@ -112,6 +113,7 @@ public final class Broker {
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
         front.onRequest(NameNote.AskReach.class, broker::noteReach);
+        front.onRequest(AskOutcome.class, broker::outcome);
     }
 
     private void openForUser(Cluster cluster, OpenForUser asked, Reply<OpenPublisher.Result> reply) {
@@ -174,6 +176,10 @@ public final class Broker {
     private void noteReach(Cluster cluster, NameNote.AskReach request, Reply<NameNote.Reach> reply) {
         ShardRequests.NoteReach ask = new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
         forward(cluster, Buckets.ofPublisher(request.publisher()), ask, reply);
+    }
+
+    private void outcome(Cluster cluster, AskOutcome request, Reply<AskOutcome.SequenceUse> reply) {
+        forward(cluster, request.bucket(), new ShardRequests.OutcomeOf(sender(reply).id(), request), reply);
     }
 
     private <R> void forward(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {

@@ -1,5 +1,6 @@
 package io.weft.core.context;
 
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
@@ -73,6 +74,9 @@ public final class ShardRequests {
 
     @Tag(0x2E6B90D3)
     public record NoteReach(long principal, long publisher) implements Request<NameNote.Reach> {}
+
+    @Tag(0x63D91B74)
+    public record OutcomeOf(long principal, AskOutcome request) implements Request<AskOutcome.SequenceUse> {}
 
     @Tag(0x79CB71CB)
     public record Delete(long principal, boolean admin, DeleteName request) implements Request<DeleteName.Remaining> {}

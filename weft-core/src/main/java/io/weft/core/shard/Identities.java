@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.core.context.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
@@ -221,6 +222,18 @@ final class Identities {
         if (requireName(principal, publisher, reply)) {
             long ordered = buckets.ofPublisher(publisher).notes.reach(publisher);
             slices.reply(reply, () -> new NameNote.Reach(ordered));
+        }
+    }
+
+    void outcome(long principal, AskOutcome ask, Reply<AskOutcome.SequenceUse> reply) {
+        if (requireName(principal, ask.publisher(), reply)) {
+            int row = table.find(ask.publisher());
+            boolean isUsed = ask.sequence() < table.next(row);
+            int index = isUsed ? table.indexOf(row, ask.sequence()) : -1;
+            List<OpenPublisher.Outcome> batch = index < 0
+                    ? List.of()
+                    : List.of(new OpenPublisher.Outcome(table.sequence(row, index), table.messages(row, index), table.position(row, index)));
+            slices.reply(reply, () -> new AskOutcome.SequenceUse(isUsed, batch.isEmpty() ? null : slices.grants().resolve(batch).get(0)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.publish.AskOutcome;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.Agent;
 import io.weft.core.context.SettingsInForce;
@@ -141,6 +142,7 @@ public final class Sequencer<S extends ShardState.State<S>> implements ShardStat
                 .onRequest(ShardRequests.Delete.class, this::onDelete)
                 .onRequest(ShardRequests.Note.class, this::onNote)
                 .onRequest(ShardRequests.NoteReach.class, this::onNoteReach)
+                .onRequest(ShardRequests.OutcomeOf.class, this::onOutcome)
                 .onRequest(ShardRequests.ListBatches.class, this::onListBatches)
                 .onRequest(
                         ShardRequests.CopyBucket.class,
@@ -189,6 +191,10 @@ public final class Sequencer<S extends ShardState.State<S>> implements ShardStat
 
     private void onNote(ShardRequests.Note note, Reply<NameNote.Kept> reply) {
         withOwner(note.request().bucket(), reply, owner -> owner.note(note.principal(), note.request(), reply));
+    }
+
+    private void onOutcome(ShardRequests.OutcomeOf ask, Reply<AskOutcome.SequenceUse> reply) {
+        withOwner(ask.request().bucket(), reply, owner -> owner.outcome(ask.principal(), ask.request(), reply));
     }
 
     private void onNoteReach(ShardRequests.NoteReach ask, Reply<NameNote.Reach> reply) {

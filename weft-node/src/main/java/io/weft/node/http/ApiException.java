@@ -95,6 +95,10 @@ final class ApiException extends RuntimeException {
         return thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
     }
 
+    boolean is(Problem kind) {
+        return problem == kind;
+    }
+
     HttpResponseStatus status() {
         return problem.status();
     }

@@ -88,11 +88,40 @@ final class ConditionalPublish {
         return publish(searchedEnd).exceptionallyCompose(thrown -> {
             if (hasCode(thrown, Failure.Code.FENCED)) {
                 return start();
+            } else if (hasCode(thrown, Failure.Code.FULL) || hasCode(thrown, Failure.Code.INVALID)) {
+                return onRefused(thrown);
             }
             return hasCode(thrown, Failure.Code.NOT_FOUND)
                     ? unlessInDeleted(records -> failedFuture(thrown))
                     : failedFuture(thrown);
         });
+    }
+
+    /** A broker has refused it before its shard could find the conflict with an earlier attempt. */
+    private CompletableFuture<Long> onRefused(Throwable refusal) {
+        return weft.log()
+                .boundsAsync()
+                .thenCombineAsync(records(), (bounds, found) -> ownBelow(found.get(0), bounds.end()), loop)
+                .thenCompose(Function.identity())
+                .exceptionally(thrown -> {
+                    throw Problem.UNKNOWN_OUTCOME.because("an earlier attempt may be stored, and this one is refused: "
+                            + ApiException.unwrap(refusal).getMessage());
+                })
+                .thenCompose(own -> own.map(CompletableFuture::completedFuture).orElseGet(() -> failedFuture(refusal)));
+    }
+
+    private CompletableFuture<Optional<Long>> ownBelow(Topic record, long end) {
+        long from = Math.max(unchangedSince, record.origin());
+        if (from >= end || record.isDeleted()) {
+            return completedFuture(Optional.empty());
+        }
+        return search(from, end - 1, scan -> {}, any -> true)
+                .handle((first, thrown) -> thrown != null || first.isPresent())
+                .thenComposeAsync(
+                        mayHaveChanged -> mayHaveChanged
+                                ? winner(record, end - 1).thenApply(first -> Optional.of(first).filter(Found::looksOwn).map(Found::position))
+                                : completedFuture(Optional.empty()),
+                        loop);
     }
 
     /** A deleted topic's messages conflict with nothing, so an attempt among them is sought for as long as the log has them. */

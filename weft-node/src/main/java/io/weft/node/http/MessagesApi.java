@@ -160,6 +160,10 @@ public final class MessagesApi {
         }
     }
 
+    boolean hasFormat(int format) {
+        return node.format() >= format;
+    }
+
     Loop loop() {
         return loop;
     }

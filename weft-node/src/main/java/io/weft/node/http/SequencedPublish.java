@@ -1,5 +1,10 @@
 package io.weft.node.http;
 
+import io.weft.protocol.time.Times;
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.AskOutcome;
+import io.weft.protocol.net.Loop;
+import io.weft.client.Gateway;
 import io.weft.client.WeftException;
 import io.weft.client.publish.RelaySender;
 import io.weft.node.http.MessageParser.Line;
@@ -46,7 +51,17 @@ final class SequencedPublish implements RelaySender.Listener {
         api.named()
                 .checkOwner(caller, place.session().publisher())
                 .thenCompose(owned -> api.shares().inTurn(caller.name(), bodyBytes, () -> send(topics)))
-                .exceptionally(position::completeExceptionally);
+                .exceptionallyAsync(
+                        thrown -> {
+                            ApiException failure = ApiException.of(thrown);
+                            if (failure.is(Problem.FULL)) {
+                                onRefused(failure);
+                            } else {
+                                position.completeExceptionally(failure);
+                            }
+                            return true;
+                        },
+                        api.loop());
         return position;
     }
 
@@ -111,7 +126,50 @@ final class SequencedPublish implements RelaySender.Listener {
 
     @Override
     public void onFailed(Failure cause, boolean lost, int messages) {
-        position.completeExceptionally(
-                lost ? new WeftException(cause) : Problem.UNKNOWN_OUTCOME.because(cause.message()));
+        ApiException failure = lost ? ApiException.of(new WeftException(cause)) : Problem.UNKNOWN_OUTCOME.because(cause.message());
+        if (cause.isPassing()) {
+            position.completeExceptionally(failure);
+        } else {
+            onRefused(failure);
+        }
+    }
+
+    /** The refusal ends its publisher, and came before the shard had seen the batch. An earlier request may have stored that. */
+    private void onRefused(ApiException refusal) {
+        turnEnded.complete(true);
+        Runnable inDoubt = () -> position.completeExceptionally(Problem.UNKNOWN_OUTCOME.because(
+                "an earlier attempt may be stored, and this one is refused: " + refusal.getMessage()));
+        if (!api.hasFormat(AskOutcome.FORMAT)) {
+            inDoubt.run();
+            return;
+        }
+        Loop.Timer timer = api.loop().schedule(Times.READING_CALL_NS, inDoubt);
+        api.clients()
+                .call(caller, client -> Gateway.outcome(client, place.session().publisher(), place.ownSequence()))
+                .whenCompleteAsync(
+                        (use, thrown) -> {
+                            timer.cancel();
+                            if (thrown == null) {
+                                onSequence(use, refusal);
+                            } else if (ApiException.codeOf(thrown) == Failure.Code.FENCED) {
+                                onFenced();
+                            } else {
+                                inDoubt.run();
+                            }
+                        },
+                        api.loop());
+    }
+
+    private void onSequence(AskOutcome.SequenceUse use, ApiException refusal) {
+        OpenPublisher.Outcome stored = use.batch();
+        if (!use.isUsed()) {
+            position.completeExceptionally(refusal);
+        } else if (stored == null || stored.orderedBefore() != place.ownSequence() || stored.messages() != lines.size()) {
+            onSequenceUsed(stored == null);
+        } else if (stored.position() < 0) {
+            onFenced();
+        } else {
+            onOrderedBefore(stored.position());
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.node.http;
 
+import java.util.Map;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,9 +69,6 @@ class NamedPublishersTest extends HttpScene {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/record-full-disks-refuse-repeat-of-stored-batch.md",
-            withExceptions = AssertionError.class)
     void aRepeatGetsItsPositionOnFullDisksToo() {
         String session = open("p", 0);
         long position = position(send(1, session, 0, 1));
@@ -79,6 +77,29 @@ class NamedPublishersTest extends HttpScene {
         cluster.world().run(ofSeconds(15));
 
         assertThat(position(send(2, session, 0, 1))).isEqualTo(position);
+    }
+
+    @Test
+    void aBrokersRefusalIsPassedOnOnlyIfNoEarlierAttemptIsStored() {
+        cluster.await(weft.admin().topics().create("loads", 1, Map.of("conditional", "true")));
+        String session = open("p", 0);
+        long named = position(send(1, session, 0, 100));
+        long decided = position(postIf("load-1", "first"));
+        cluster.await(weft.admin().changeSettings(Map.of("batch.max.bytes", "1KiB")));
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(position(send(2, session, 0, 100))).isEqualTo(named);
+        expect(422, send(2, session, 0, 99));
+        expect(422, send(2, session, 0, lines(1, 101)));
+        expect(400, send(2, session, 100, 100));
+        assertThat(position(postIf("load-1", "first"))).isEqualTo(decided);
+        expect(400, postIf("load-1", "rival"));
+        expect(400, postIf("load-2", "other"));
+    }
+
+    private SimCall postIf(String key, String request) {
+        String line = "{\"key\":\"" + key + "\",\"value\":\"" + "x".repeat(2000) + "\"}";
+        return http.call(1, "", "POST", "/v1/messages?topic=loads&if_unchanged_since=0", line, "Idempotency-Key: " + request);
     }
 
     @Test

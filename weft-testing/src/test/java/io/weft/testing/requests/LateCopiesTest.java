@@ -75,6 +75,7 @@ class LateCopiesTest {
             "AskIndexers",
             "AskKept",
             "AskLags",
+            "AskOutcome",
             "AskPin",
             "AskPlaces",
             "AskReach",
