@@ -92,6 +92,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Can a recovery keep what only a topic's file has?](substitutes.md) | Yes: it stores new batches, which fill the holes |
 | [What goes on while the object store is away?](store-away.md) | All that does not need it. A node that alone is cut off reads through others |
 | [What does a failed disk call prove?](failed-disk-calls.md) | Nothing. Rival copies stay until one has been read back |
+| [What should a reader get when a key's last message may be lost?](stale-values.md) | A notice of possible loss, even if it begins at the start, until it accepts that or the keys are written again |
 | [How can floors and partitions leave a compacted key one history?](one-history.md) | A cleaning flags what another partition replaces, floors reach only as far as it has come, and what a reader passes over comes from files |
 
 ## Publishing

@@ -81,3 +81,12 @@ Two tests staged their loss by forcing a trim of messages that the object store 
 
 `WeftFollower` asked whether its reader had caught up while that reader's commit was undecided. `commitAsync` has always forbidden that, and the reader [now throws](bugs/txn-finished-after-async-abort.md), as in seeds 12 and 16.
 It now counts as not caught up until the commit has ended. It sends and checks the same as before. A second reader found that no check is lost.
+
+## Stale values
+
+These asserted that a new reader gets a key's older value with no error, which is [the bug](stale-values.md).
+
+| Test | What changed, and why | Verdict |
+| --- | --- | --- |
+| `DroppedSuccessorsTest.whatRelease05HasDroppedIsFoundInTheLog` and `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` | Where the log has trimmed the hidden message, a reader from the start must be told. The same messages as before are then asked of a reader that accepts that | Not read yet |
+| `DroppedSuccessorsTest.theOlderValueGoesEvenThen`, which was expected to fail | Replaced by `aNewReaderIsToldThen`. It asked for an empty topic, which the test beside it shows to be impossible | Not read yet |

@@ -31,10 +31,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | If the disks of most voters are full but the leader's is not, new topics can outgrow the room that is kept for the root's log, and stop the root |
 | [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | After a crash between its offsets and its commit, a restarted kafkajs program waits until its old transaction times out |
 | [kafka-transaction-errors](../kafka-transaction-errors.md) | If Weft aborts a transaction between Streams' offsets and its commit, that thread ends. Its output stays exact |
-| [record-forced-trim-brings-back-deleted-keys](record-forced-trim-brings-back-deleted-keys.md) | A forced trim past a stuck archive brings older values back |
 | [record-kept-message-blocks-trim-of-full-disks](record-kept-message-blocks-trim-of-full-disks.md) | One kept message can make full disks impossible to trim |
-| [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
-| [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
 | [held-batches-trickle-through-a-small-ring](held-batches-trickle-through-a-small-ring.md) | After an outage, held batches get through at one ringful a second |
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
@@ -94,6 +91,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
+| [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
+| [record-forced-trim-brings-back-deleted-keys](record-forced-trim-brings-back-deleted-keys.md) | A forced trim past a stuck archive brings older values back |
 | [ops-recovery-hangs-on-racks-min](ops-recovery-hangs-on-racks-min.md) | With `racks.min=2` and one rack left, a recovery hangs and blames the brokers' room |
 | [ops-racks-min-accepted-and-ignored](ops-racks-min-accepted-and-ignored.md) | `racks.min=2` is accepted and shown where it has no effect |
 | [thin-open-streams-cross-a-recovery-untold](thin-open-streams-cross-a-recovery-untold.md) | Readers and members over HTTP go on through a recovery with no error |

@@ -1,6 +1,6 @@
 # If a floor hid a key's newer value before format 6, an older value in another partition stays
 
-**Fixed wherever the log still has the hidden message. The rest cannot be fixed.** Found by an independent test on real processes.
+**Fixed wherever the log still has the hidden message. Otherwise readers are told, unless release 0.6 has done that cleaning.** Found by an independent test on real processes.
 
 **How it showed.** In two rolling upgrades from 0.5, new readers afterwards got the older value of 13 and of 6 keys, untold. In one of 53 reads, a client of 0.5 also got replaced values from upgraded nodes, although it named only the compacted topic.
 
@@ -15,7 +15,7 @@ Those keys take at most half of the memory for keys. If they need more, the topi
 **Cost.** One read of the topic's part of the log between its lowest and highest floors. While that part cannot be read, the cleaning and its readers wait.
 Until the cluster has format 6 nothing can be flagged, so readers get the older value as they did from 0.5.
 
-## What cannot be fixed
+## What cannot be known
 
 Take two runs. Both write `split` in partition 0, and then one message of the same size and slot in partition 1. Its key is `split` in the first run, and `other` in the second. A floor hides it, the files drop it, and the log is trimmed past it.
 
@@ -28,7 +28,8 @@ A reader should not get `split` in the first run, and must get it in the second,
 | Give readers of such values a `TrimmedException` | The second run is the usual one, since most producers keep a key in one partition. After the upgrade, every new reader of nearly every compacted topic with `retention.bytes` would be stopped, until the last such key is written again. And a reader that is told can do nothing, since reading again gives the same |
 | Tell readers only if some key is seen in two partitions | The dropped messages may have been the only such ones |
 
-So the value stays. It is its key's last kept message, which 0.5 served too. The cleaning logs a warning with the topic and the position, for someone who knows whether its producers chose partitions.
+So the value stays, and release 0.6 only logged a warning. That was wrong: a notice that may be false is better than a silent answer that may be.
+From format 7 on the cleaning stores how far it could not see, and [readers are told](../stale-values.md). Release 0.6 stored nothing of that, so the topics that it has cleaned stay as they are.
 
 ## A client of 0.5 got replaced values
 
@@ -37,4 +38,4 @@ There it got the older value, and passed over the hidden one. It also began in t
 
 **Fix.** If all its topics are compacted, such a client gets only clean files below an uneven floor that it passes over, and waits for them as newer clients do.
 
-**Tests.** `DroppedSuccessorsTest`, whose `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` has the two runs and whose `theOlderValueGoesEvenThen` is expected to fail, and `OldReadersUnderFloorsTest`.
+**Tests.** `DroppedSuccessorsTest`, whose `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` has the two runs and whose `aNewReaderIsToldThen` has the notice, and `OldReadersUnderFloorsTest`.

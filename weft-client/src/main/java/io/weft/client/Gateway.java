@@ -1,6 +1,5 @@
 package io.weft.client;
 
-import io.weft.protocol.publish.AskOutcome;
 import io.weft.client.context.BoundLoop;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.PublishLoop;
@@ -8,6 +7,7 @@ import io.weft.client.publish.RelaySender;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;

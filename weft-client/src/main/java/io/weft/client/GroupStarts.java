@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
     /** A group that is being reset, with the floors of its own topics and of those that it may name next. */
-    private record Target(String group, Floors own, Floors others, long seenTo) {}
+    private record Target(String group, Floors own, Floors others, long seenTo, boolean acceptsStale) {
+        PassedFloors gone(Floors of) {
+            return acceptsStale ? of.gone() : of.gone().withoutStale();
+        }
+    }
 
     /**
      * Goes to a time if there is one, or else to a position. Returns where the group's present topics resume.
@@ -40,7 +44,8 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
             long seenTo = forgets ? 0 : state.map(GroupStarts::seenTo).orElse(0L);
             return look(Groups.topicsToReset(group, state))
                     .thenCompose(own -> lookBeyond(own.topics())
-                            .thenCompose(others -> reset(new Target(group, own, others, seenTo), position, time)));
+                            .thenCompose(
+                                    others -> reset(new Target(group, own, others, seenTo, !forgets), position, time)));
         });
     }
 
@@ -82,13 +87,13 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
         long position = new Bounds(start, pending.end()).check(Math.max(from, start));
         return beginsAnew(pending, from, start, own).thenCompose(anew -> {
             PassedFloors gone = anew && target.seenTo == 0
-                    ? own.gone().newAt(position)
-                    : own.gone().withHandedTo(target.seenTo);
+                    ? target.gone(own).newAt(position)
+                    : target.gone(own).withHandedTo(target.seenTo);
             List<Offset> marks = pending.marks(
                     own.topics(),
                     gone.forGroup(),
                     target.others.topics(),
-                    target.others.gone().marks());
+                    target.gone(target.others).marks());
             return groups.change(revision -> new ResetGroup(target.group, position, revision, marks, false))
                     .thenApply(done -> position);
         });

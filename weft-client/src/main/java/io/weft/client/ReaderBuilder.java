@@ -55,6 +55,8 @@ public final class ReaderBuilder {
     /** Whether it asks for whatever is kept from there on, and not for a position. */
     private boolean fromKept = true;
 
+    private boolean acceptsStale;
+
     /** Otherwise, what it passes over. */
     private PassedFloors passed = PassedFloors.NONE;
 
@@ -175,6 +177,7 @@ public final class ReaderBuilder {
     public ReaderBuilder fromStart() {
         this.from = at(Bounds::start);
         this.fromKept = true;
+        this.acceptsStale = false;
         return this;
     }
 
@@ -182,6 +185,7 @@ public final class ReaderBuilder {
     public ReaderBuilder fromEnd() {
         this.from = at(Bounds::end);
         this.fromKept = true;
+        this.acceptsStale = false;
         return this;
     }
 
@@ -202,6 +206,7 @@ public final class ReaderBuilder {
         check(position >= 0, "a position cannot be negative");
         this.from = at(bounds -> bounds.check(Math.max(position, bounds.start())));
         this.fromKept = true;
+        this.acceptsStale = true;
         return this;
     }
 
@@ -218,6 +223,7 @@ public final class ReaderBuilder {
                 .thenCompose(
                         has -> has ? CompletableFuture.completedFuture(bounds.start()) : log.startFor(time, named));
         this.fromKept = true;
+        this.acceptsStale = false;
         return this;
     }
 
@@ -310,6 +316,7 @@ public final class ReaderBuilder {
         MemberOptions member = new MemberOptions(memberName, host, pollTimeoutNs, clientIdleNs, counts);
         Start first = from;
         boolean kept = fromKept;
+        boolean isToldOfStale = kept && !acceptsStale;
         PassedFloors given = filesFirst ? PassedFloors.NOT_EVEN_TOMBSTONES : passed;
         GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;
@@ -333,6 +340,9 @@ public final class ReaderBuilder {
                         : Weft.start(home.loop(), floors.loadCreations()).thenApply(loaded -> bounds))
                 .thenCompose(bounds -> first.find(log, options.group(), floors.topics(), bounds)
                         .thenCompose(asked -> begin(home, options, floors, asked, end.applyAsLong(bounds), kept, given))
+                        .thenApply(begun -> isToldOfStale
+                                ? new Bookmark(begun.position(), begun.passed().withoutStale())
+                                : begun)
                         .thenCompose(begun -> options.group().isEmpty()
                                 ? CompletableFuture.completedFuture(begun)
                                 : weft.groups()

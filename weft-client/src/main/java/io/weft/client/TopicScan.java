@@ -54,7 +54,7 @@ public final class TopicScan {
 
     /** Begins with whatever the topic keeps, also below its range, so what it does not find may have been there. */
     public void readWhatIsKept() {
-        builder.fromStart();
+        builder.fromKept(0);
     }
 
     /** Reads on beyond its range, as far as compaction may have replaced the range's messages with later ones. */

@@ -27,6 +27,9 @@ final class HiddenScan {
     private final HiddenKeys keys;
     private final BatchReader batch = new BatchReader();
 
+    /** @param unseenTo the end of the hidden messages that the log no longer has, or 0 */
+    record Found(HiddenKeys keys, long unseenTo) {}
+
     private HiddenScan(Job job, Topic topic, long bytes) {
         this.job = job;
         this.topic = topic;
@@ -34,24 +37,23 @@ final class HiddenScan {
     }
 
     /** Stops early if the keys need more than so many bytes. */
-    static CompletableFuture<HiddenKeys> run(Job job, Topic topic, KeptTopic kept, long bytes) {
+    static CompletableFuture<Found> run(Job job, Topic topic, KeptTopic kept, long bytes) {
         HiddenScan scan = new HiddenScan(job, topic, bytes);
         long from = Math.max(topic.lowestFloor(), kept.cleanTo(topic));
         long to = Math.min(topic.forReaders().highestFloor(), kept.end());
-        return job.worker
-                .manifest()
-                .bounds(List.of())
-                .thenCompose(log -> {
-                    if (from < Math.min(to, log.logStart())) {
-                        LOG.warn(
-                                "Topic {} hides messages below position {} that the log no longer has. If its files have dropped"
-                                        + " one, and another partition has an older message of that key, readers get the older one",
-                                topic.name(),
-                                Math.min(to, log.logStart()));
-                    }
-                    return Steps.forEach(job.loop, inLog(log, from, to), scan::read);
-                })
-                .thenApply(done -> scan.keys);
+        return job.worker.manifest().bounds(List.of()).thenCompose(log -> {
+            long goneTo = Math.min(to, log.logStart());
+            long unseenTo = Math.max(from, kept.from()) < goneTo ? goneTo : 0;
+            if (unseenTo > 0) {
+                LOG.warn(
+                        "Topic {} hides messages below position {} that the log no longer has. If its files have dropped"
+                                + " one, and another partition has an older message of that key, the older one stays. New readers are told so",
+                        topic.name(),
+                        unseenTo);
+            }
+            return Steps.forEach(job.loop, inLog(log, from, to), scan::read)
+                    .thenApply(done -> new Found(scan.keys, unseenTo));
+        });
     }
 
     /** The parts of a range that the log has. */

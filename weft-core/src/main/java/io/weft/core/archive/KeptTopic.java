@@ -47,7 +47,7 @@ public record KeptTopic(
      */
     @Sized
     public record Tidied(long firstEnd, long smallFrom, long seenFiles, long freedBytes, Cleaned cleaned) {
-        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 
     /**
@@ -62,6 +62,7 @@ public record KeptTopic(
      * @param agingTo if not 0, the tombstones below this position have been their keys' only messages since {@code agingSinceMs}
      * @param flaggedTo below this position a key has only one message that is not {@linkplain Rows#isReplaced flagged}. It is 0 before format 6
      * @param emptyTo the files have no message below this position. It is 0 before format 6 too
+     * @param unseenTo floors have hidden messages below this position whose keys no cleaning could find, since the log no longer had them
      */
     @Sized
     public record Cleaned(
@@ -74,7 +75,8 @@ public record KeptTopic(
             long agingTo,
             long agingSinceMs,
             @Added @Since(6) long flaggedTo,
-            @Added @Since(6) long emptyTo) {}
+            @Added @Since(6) long emptyTo,
+            @Added @Since(7) long unseenTo) {}
 
     /** The size of its files. */
     public long bytes() {
@@ -114,6 +116,12 @@ public record KeptTopic(
         return compact && topic.forReaders().highestFloor() > Math.max(topic.lowestFloor(), cleanTo(topic));
     }
 
+    /** A value below this position may have been replaced or deleted by a message that is lost. It is 0 once no such value is left. */
+    public long staleTo(Topic topic) {
+        long end = Math.max(lostTo, tidied.cleaned.unseenTo);
+        return compact && end > Math.max(topic.lowestFloor(), tidied.cleaned.emptyTo) ? end : 0;
+    }
+
     Task.Track copiedBy() {
         return new Task.Track(eager ? Task.Kind.COPY_EAGERLY : Task.Kind.COPY_LAZILY, series - series % IN_A_TRACK);
     }
@@ -150,7 +158,8 @@ public record KeptTopic(
                 Math.min(last.agingTo, nextEnd),
                 last.agingSinceMs,
                 Math.min(last.flaggedTo, untouchedTo),
-                Math.min(last.emptyTo, untouchedTo));
+                Math.min(last.emptyTo, untouchedTo),
+                last.unseenTo);
         Tidied next = new Tidied(
                 Tidied.NEVER.firstEnd,
                 Math.min(tidied.smallFrom, nextEnd),
@@ -208,7 +217,8 @@ public record KeptTopic(
                 last.agingTo,
                 agingSinceMs,
                 last.flaggedTo,
-                last.emptyTo);
+                last.emptyTo,
+                last.unseenTo);
         return with(new Tidied(tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes, next));
     }
 

@@ -41,6 +41,7 @@ final class TidyJob {
     private KeptTopic.Cleaned cleaned;
     private long smallFrom;
     private long seenFiles;
+    private long unseenTo;
 
     private TidyJob(Job job, JobInput input, JobFiles files, TopicFollower topics) {
         this.job = job;
@@ -53,6 +54,7 @@ final class TidyJob {
         this.cleaned = kept.tidied().cleaned();
         this.smallFrom = kept.tidied().smallFrom();
         this.seenFiles = kept.tidied().seenFiles();
+        this.unseenTo = cleaned.unseenTo();
     }
 
     static CompletableFuture<JobResult> run(Job job, JobInput input, JobFiles files) {
@@ -101,7 +103,7 @@ final class TidyJob {
                 job.worker.host().memory().share(MemoryUse.COMPACTION_KEYS).limitBytes());
         long begunNs = job.loop.nowNs();
         CompletableFuture<HiddenKeys> hidden = rules.flags() && kept.awaitsCleaning(topic) && !inputs.isEmpty()
-                ? HiddenScan.run(job, topic, kept, keeping.tableBytes() / 2)
+                ? HiddenScan.run(job, topic, kept, keeping.tableBytes() / 2).thenApply(this::noteUnseen)
                 : completedFuture(new HiddenKeys(0));
         return hidden.thenCompose(keys -> merge(inputs, keeping, keys)).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);
@@ -122,9 +124,17 @@ final class TidyJob {
                     isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? to : 0,
                     isAging ? cleaned.agingSinceMs() : TidyClock.NOT_YET,
                     rules.flags() ? to : cleaned.flaggedTo(),
-                    rules.flags() ? Math.min(to, result.firstKept()) : cleaned.emptyTo());
+                    rules.flags() ? Math.min(to, result.firstKept()) : cleaned.emptyTo(),
+                    unseenTo);
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;
         });
+    }
+
+    private HiddenKeys noteUnseen(HiddenScan.Found found) {
+        if (job.worker.cluster().view().hasFormat(7)) {
+            unseenTo = Math.max(unseenTo, found.unseenTo());
+        }
+        return found.keys();
     }
 
     /** A file is joined only with later ones of at least half its size together, so each byte is rewritten a few times at most. */

@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.publish.AskOutcome;
 import io.weft.core.api.FrontRoutes;
 import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.broker.TopicRegistration.Drained;
@@ -20,6 +19,7 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
@@ -179,7 +179,11 @@ public final class Broker {
     }
 
     private void outcome(Cluster cluster, AskOutcome request, Reply<AskOutcome.SequenceUse> reply) {
-        forward(cluster, request.bucket(), new ShardRequests.OutcomeOf(sender(reply).id(), request), reply);
+        forward(
+                cluster,
+                request.bucket(),
+                new ShardRequests.OutcomeOf(sender(reply).id(), request),
+                reply);
     }
 
     private <R> void forward(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {

@@ -7,7 +7,6 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.writer.SegmentWriter;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
 
 /**
  * For the leader: how far a trim must go before it frees any room. Segments are written side by side into shared extents, so a shorter one
@@ -56,6 +55,8 @@ public final class FirstRelief {
     /** For each lane, it has f+1 open segments and an extent of their size. */
     private long bytesOnABroker() {
         Settings settings = SettingsInForce.over(own, root.view());
-        return (root.faults() + 2L) * settings.get(NodeSettings.LANES) * SegmentWriter.segmentBytes(settings, Kind.BATCHES);
+        return (root.faults() + 2L)
+                * settings.get(NodeSettings.LANES)
+                * SegmentWriter.segmentBytes(settings, Kind.BATCHES);
     }
 }

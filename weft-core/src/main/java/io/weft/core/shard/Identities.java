@@ -1,10 +1,10 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.publish.AskOutcome;
 import io.weft.core.context.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
@@ -232,8 +232,15 @@ final class Identities {
             int index = isUsed ? table.indexOf(row, ask.sequence()) : -1;
             List<OpenPublisher.Outcome> batch = index < 0
                     ? List.of()
-                    : List.of(new OpenPublisher.Outcome(table.sequence(row, index), table.messages(row, index), table.position(row, index)));
-            slices.reply(reply, () -> new AskOutcome.SequenceUse(isUsed, batch.isEmpty() ? null : slices.grants().resolve(batch).get(0)));
+                    : List.of(new OpenPublisher.Outcome(
+                            table.sequence(row, index), table.messages(row, index), table.position(row, index)));
+            slices.reply(
+                    reply,
+                    () -> new AskOutcome.SequenceUse(
+                            isUsed,
+                            batch.isEmpty()
+                                    ? null
+                                    : slices.grants().resolve(batch).get(0)));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.publish.AskOutcome;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.context.Agent;
 import io.weft.core.context.SettingsInForce;
@@ -18,6 +17,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.publish.AskOutcome;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;

@@ -119,7 +119,10 @@ final class ConditionalPublish {
                 .handle((first, thrown) -> thrown != null || first.isPresent())
                 .thenComposeAsync(
                         mayHaveChanged -> mayHaveChanged
-                                ? winner(record, end - 1).thenApply(first -> Optional.of(first).filter(Found::looksOwn).map(Found::position))
+                                ? winner(record, end - 1)
+                                        .thenApply(first -> Optional.of(first)
+                                                .filter(Found::looksOwn)
+                                                .map(Found::position))
                                 : completedFuture(Optional.empty()),
                         loop);
     }

@@ -1,16 +1,16 @@
 package io.weft.node.http;
 
-import io.weft.protocol.time.Times;
-import io.weft.protocol.publish.OpenPublisher;
-import io.weft.protocol.publish.AskOutcome;
-import io.weft.protocol.net.Loop;
 import io.weft.client.Gateway;
 import io.weft.client.WeftException;
 import io.weft.client.publish.RelaySender;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.publish.AskOutcome;
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +126,8 @@ final class SequencedPublish implements RelaySender.Listener {
 
     @Override
     public void onFailed(Failure cause, boolean lost, int messages) {
-        ApiException failure = lost ? ApiException.of(new WeftException(cause)) : Problem.UNKNOWN_OUTCOME.because(cause.message());
+        ApiException failure =
+                lost ? ApiException.of(new WeftException(cause)) : Problem.UNKNOWN_OUTCOME.because(cause.message());
         if (cause.isPassing()) {
             position.completeExceptionally(failure);
         } else {
@@ -164,7 +165,9 @@ final class SequencedPublish implements RelaySender.Listener {
         OpenPublisher.Outcome stored = use.batch();
         if (!use.isUsed()) {
             position.completeExceptionally(refusal);
-        } else if (stored == null || stored.orderedBefore() != place.ownSequence() || stored.messages() != lines.size()) {
+        } else if (stored == null
+                || stored.orderedBefore() != place.ownSequence()
+                || stored.messages() != lines.size()) {
             onSequenceUsed(stored == null);
         } else if (stored.position() < 0) {
             onFenced();

@@ -38,6 +38,7 @@ public final class PassedFloors {
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
     private static final String CLEAN = "/clean";
+    private static final String STALE = "/stale";
     private static final String DIGEST = "/digest";
     private static final String DIGEST_FROM = "/digest-from";
 
@@ -160,7 +161,12 @@ public final class PassedFloors {
         return new Offset(PREFIX + topic + "/lost-" + recovery, position, "");
     }
 
-    /** The same for tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
+    /** For a reader that accepts values from below a position although messages that replaced them may be lost. */
+    public static Offset staleMark(String topic, long position) {
+        return new Offset(PREFIX + topic + STALE, position, "");
+    }
+
+    /** For a reader that does not miss tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
     public static Offset tombstoneMark(String topic, long position) {
         return new Offset(PREFIX + topic + TOMBSTONES, position, "");
     }
@@ -199,6 +205,15 @@ public final class PassedFloors {
 
     public long loss(String topic) {
         return get(lossMark(topic, 0).name());
+    }
+
+    public long stale(String topic) {
+        return get(staleMark(topic, 0).name());
+    }
+
+    /** To begin at the start or at a time accepts that messages are gone, but not that older values stand in for them. */
+    public PassedFloors withoutStale() {
+        return only(mark -> !mark.name().endsWith(STALE));
     }
 
     /** It passes over everything below this position. */

@@ -1,6 +1,5 @@
 package io.weft.node.http;
 
-import java.util.Map;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,9 @@ import io.weft.client.Publisher;
 import io.weft.protocol.publish.RelayedBatches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedPublishersTest extends HttpScene {
     @Test
@@ -99,7 +98,8 @@ class NamedPublishersTest extends HttpScene {
 
     private SimCall postIf(String key, String request) {
         String line = "{\"key\":\"" + key + "\",\"value\":\"" + "x".repeat(2000) + "\"}";
-        return http.call(1, "", "POST", "/v1/messages?topic=loads&if_unchanged_since=0", line, "Idempotency-Key: " + request);
+        return http.call(
+                1, "", "POST", "/v1/messages?topic=loads&if_unchanged_since=0", line, "Idempotency-Key: " + request);
     }
 
     @Test

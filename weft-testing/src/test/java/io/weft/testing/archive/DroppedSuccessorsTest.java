@@ -2,8 +2,10 @@ package io.weft.testing.archive;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.TopicAdmin;
+import io.weft.client.TrimmedException;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog.Sent;
@@ -16,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A floor hides a key's last message, and the topic's files have dropped it without flagging the older one in another partition. Release
@@ -34,7 +35,8 @@ class DroppedSuccessorsTest {
                 "it is upgraded", ofSeconds(30), () -> log.cluster.node(1).format() >= 6);
 
         assertThat(log.read("logged")).map(Sent::key).containsExactly("live", "later");
-        assertThat(log.read("trimmed")).map(Sent::key).containsExactly("split", "live", "later");
+        assertIsTold(log, "trimmed");
+        assertThat(readKept(log, "trimmed")).map(Sent::key).containsExactly("split", "live", "later");
         log.trimAll();
         assertThat(log.read("logged")).map(Sent::key).containsExactly("live", "later");
     }
@@ -88,7 +90,8 @@ class DroppedSuccessorsTest {
                     Map<String, byte[]> bucket =
                             Map.copyOf(log.world.objectStore().files());
                     log.set("t", COMPACT);
-                    assertThat(log.read("t")).map(Sent::key).containsExactly("split");
+                    assertIsTold(log, "t");
+                    assertThat(readKept(log, "t")).map(Sent::key).containsExactly("split");
                     return bucket;
                 })
                 .toList();
@@ -97,17 +100,24 @@ class DroppedSuccessorsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/replaced-value-from-before-upgrade-stays.md",
-            withExceptions = AssertionError.class)
-    void theOlderValueGoesEvenThen() {
+    void aNewReaderIsToldThen() {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
         dropHidden(log, List.of("split"), List.of("split"), 12);
         log.trimAll();
         log.world.run(ofSeconds(120));
         log.set("t", COMPACT);
 
-        assertThat(log.read("t")).isEmpty();
+        assertIsTold(log, "t");
+    }
+
+    private static void assertIsTold(KeptLog log, String topic) {
+        assertThatThrownBy(() -> log.read(topic))
+                .isInstanceOf(TrimmedException.class)
+                .hasMessageContaining("may show older values");
+    }
+
+    private static List<Sent> readKept(KeptLog log, String topic) {
+        return log.read(log.weft.reader().topics(topic).fromKept(0));
     }
 
     /** Writes some keys in partition 0 and then some in 1, which it hides and has the files drop. Returns the floor. */

@@ -1,13 +1,13 @@
 package io.weft.testing.archive;
 
 import static java.time.Duration.ofMillis;
-import java.time.Duration;
-import static java.time.Duration.ofSeconds;
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.client.Publisher;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced trim takes from a kept topic only the messages that no file of the archive has. */
 class ForcedTrimOfKeptTopicsTest {
@@ -187,9 +187,6 @@ class ForcedTrimOfKeptTopicsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/record-forced-trim-brings-back-deleted-keys.md",
-            withExceptions = AssertionError.class)
     void ifTheyCannotBeANewReaderIsToldOrGetsNoOlderValue() {
         archiveTable(true);
         log.world.objectStore().refuse(AWAY);
@@ -199,6 +196,55 @@ class ForcedTrimOfKeptTopicsTest {
         assertThat(catchThrowable(
                         () -> assertThat(KeptLog.live(log.read("table"))).isSubsetOf(KeptLog.live(log.sent("table")))))
                 .matches(thrown -> thrown == null || thrown instanceof TrimmedException);
+    }
+
+    @Test
+    void aNewReaderIsToldUntilItAcceptsOlderValuesOrNoneIsLeft() {
+        archiveTable(true);
+        log.world.objectStore().refuse(AWAY);
+        changeTableAndForceTrim();
+        log.world.objectStore().refuse(null);
+        log.cluster.awaitStatus("the log's start has followed", report -> report.start() == 13);
+
+        assertThatThrownBy(() -> log.read("table")).hasMessageContaining("may show older values");
+        assertThat(log.read(log.weft.reader().topics("table").fromKept(0))).hasSize(10);
+        log.cluster.await(log.weft.groups().resetToStartAsync("g"));
+        for (String group : List.of("g", "new")) {
+            Reader member = log.cluster.await(
+                    log.weft.reader().topics("table").group(group).untilEnd().openAsync());
+            TrimmedException told = catchThrowableOfType(TrimmedException.class, () -> poll(member));
+            assertThat(told.isCertain()).isFalse();
+            member.seek(told.start());
+            log.cluster.await(member.commitAsync());
+            log.cluster.await(member.closeAsync());
+            assertThat(log.read(log.weft.reader().topics("table").group(group))).hasSize(10);
+        }
+
+        log.publish("table", 10);
+        log.world.run(ofSeconds(60));
+        assertThat(log.read("table")).isEqualTo(KeptLog.live(log.sent("table")));
+    }
+
+    @Test
+    void aTopicThatHadNoOlderValuesStopsNoNewReader() {
+        archiveHundred();
+        log.cluster.await(log.weft.admin().topics().create("table", 1, Map.of("compact", "true")));
+        log.world.objectStore().refuse(AWAY);
+        log.publish("table", 20);
+        forceTrim(120);
+        log.world.objectStore().refuse(null);
+        log.cluster.awaitStatus("the log's start has followed", report -> report.start() == 120);
+        log.publish("table", 5);
+        log.trimAll();
+
+        assertThat(log.read("table")).isEqualTo(log.sent("table").subList(20, 25));
+    }
+
+    private void poll(Reader reader) {
+        for (int polls = 0; polls < 100; polls++) {
+            log.world.run(Duration.ofMillis(100));
+            assertThat(reader.poll(Duration.ZERO)).isEmpty();
+        }
     }
 
     private void archiveTable(boolean hasObjectStore) {

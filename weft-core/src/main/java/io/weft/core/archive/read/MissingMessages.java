@@ -130,7 +130,9 @@ final class MissingMessages {
     PassedFloors marks() {
         List<Offset> losses = listing.kept().stream()
                 .flatMap(kept -> Stream.concat(
-                        Stream.of(PassedFloors.lossMark(kept.name(), kept.lostTo())),
+                        Stream.of(
+                                PassedFloors.lossMark(kept.name(), kept.lostTo()),
+                                PassedFloors.staleMark(kept.name(), staleTo(kept))),
                         IntStream.range(0, kept.givenUpEnds().size())
                                 .mapToObj(each -> PassedFloors.recoveryMark(
                                         kept.name(), each, kept.givenUpEnds().get(each)))))
@@ -194,6 +196,10 @@ final class MissingMessages {
                     || missesRecovery(kept, request, passed)) {
                 return atOnce("messages of " + kept.name() + " were given up before they were archived");
             }
+            if (mayGetStale(kept, request, passed)) {
+                return atOnce("keys of " + kept.name() + " may show older values, since messages below position "
+                        + staleTo(kept) + " are lost that may have replaced or deleted them");
+            }
             if (needingTombstones(request, passed, kept)
                     .anyMatch(at -> at < listing.logStart() || request.from() >= servedTo)) {
                 return atOnce(ArchiveMessages.TOMBSTONES_DROPPED + kept.name());
@@ -232,6 +238,20 @@ final class MissingMessages {
                 .mapToLong(stand -> borders.needsTombstonesFrom(request, passed, kept, stand.position()))
                 .filter(at ->
                         request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && kept.tombstonesFrom() > at);
+    }
+
+    private long staleTo(KeptTopic kept) {
+        Topic topic = topics.get(kept.name());
+        return topic == null ? 0 : kept.staleTo(topic);
+    }
+
+    /** A reader that passes over nothing is told of the loss itself. Kafka's consumers get each partition's own history. */
+    private boolean mayGetStale(KeptTopic kept, ReadArchive request, PassedFloors passed) {
+        long end = staleTo(kept);
+        return request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
+                && end > Math.max(request.from(), passed.stale(kept.name()))
+                && passed.endOfLosses() > request.from()
+                && listing.files().stream().anyMatch(file -> file.info().from() < end);
     }
 
     /** Kafka's consumers pass what a recovery has given up. */
