@@ -5,7 +5,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.core.writer.SegmentWriter;
+import io.weft.core.segment.StoreSettings;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
@@ -57,6 +57,6 @@ public final class FirstRelief {
         Settings settings = SettingsInForce.over(own, root.view());
         return (root.faults() + 2L)
                 * settings.get(NodeSettings.LANES)
-                * SegmentWriter.segmentBytes(settings, Kind.BATCHES);
+                * Math.min(settings.get(StoreSettings.SEGMENT_BYTES), StoreSettings.mostSegmentBytes(settings));
     }
 }
