@@ -64,6 +64,11 @@ public final class RelaySender {
         }
     }
 
+    /** Ends the wait of all that are early, as if it had lasted too long. */
+    public void endHeld() {
+        List.copyOf(byTicket.values()).forEach(Relayed::endIfHeld);
+    }
+
     private void onTick() {
         long nowNs = brokers.loop.nowNs();
         List.copyOf(byTicket.values()).forEach(relayed -> relayed.endIfLate(nowNs));
@@ -155,6 +160,12 @@ public final class RelaySender {
             } else if (nowNs - batch.createdNs > Times.CLIENT_TIMEOUT_NS) {
                 Failure late = PublishErrors.timedOut(Times.CLIENT_TIMEOUT_NS, brokers.trouble());
                 end().onFailed(late, copiesInDoubt == 0, batch.messages);
+            }
+        }
+
+        void endIfHeld() {
+            if (missing != NONE) {
+                end().onGap(missing);
             }
         }
 

@@ -80,6 +80,15 @@ final class NamedPublishers {
         return sender;
     }
 
+    /** Batches that are early must not keep out the ones that they wait for. Their shards go on holding them. */
+    void makeRoom() {
+        loop.execute(() -> {
+            if (sender != null) {
+                sender.endHeld();
+            }
+        });
+    }
+
     static ApiException fenced() {
         return Problem.FENCED.because(
                 "this session has ended, since its name was opened again or deleted: stop publishing."

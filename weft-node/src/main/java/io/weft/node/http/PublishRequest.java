@@ -243,8 +243,10 @@ final class PublishRequest implements Throttle.Waiter {
         } else if (!memory.take(more)
                 && api.bodyBytes() > bytes
                 && (bytes > PROGRESS_BYTES || memory.usedBytes() > memory.limitBytes() / 4 * 5)) {
+            api.named().makeRoom();
             throw ApiException.noRoom(memory);
         } else if (caller != null && api.shares().hasTooMuch(holder(), bytes, memory)) {
+            api.named().makeRoom();
             throw Problem.UNAVAILABLE.because(
                     "this user's requests have their share of the node's memory: try again, or use another node");
         }

@@ -1,5 +1,6 @@
 package io.weft.node.http;
 
+import io.weft.protocol.memory.MemoryUse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +95,29 @@ class NamedPublishersTest extends HttpScene {
         assertThat(position(postIf("load-1", "first"))).isEqualTo(decided);
         expect(400, postIf("load-1", "rival"));
         expect(400, postIf("load-2", "other"));
+    }
+
+    @Test
+    void earlyBatchesMakeRoomForTheOneThatTheyWaitFor() {
+        cluster.machine(1).limitMemory(MemoryUse.HTTP_REQUESTS, 1 << 20);
+        cluster.stop(1);
+        cluster.start(1);
+        cluster.awaitHealthy();
+        String session = open("p", 0);
+        String line = "{\"value\":\"" + "x".repeat(300_000) + "\"}";
+        List<SimCall> early = new ArrayList<>();
+        for (int sequence = 1; sequence <= 3; sequence++) {
+            early.add(send(1, session, sequence, line));
+            cluster.world().run(ofSeconds(1).dividedBy(2));
+        }
+        assertThat(early).noneMatch(SimCall::isOver);
+
+        expect(503, send(1, session, 0, line));
+        cluster.world().run(ofSeconds(1).dividedBy(10));
+
+        assertThat(position(send(1, session, 0, line))).isZero();
+        early.forEach(call -> expect(504, call));
+        assertThat(position(send(1, session, 3, line))).isEqualTo(3);
     }
 
     private SimCall postIf(String key, String request) {
