@@ -23,11 +23,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [read-readers-never-leave-full-relays](read-readers-never-leave-full-relays.md) | Readers never leave a relay whose link is full, and fall out of retention |
 | [read-top-relay-overloads-on-equal-links](read-top-relay-overloads-on-equal-links.md) | On equal links with room in all, the top relay is overloaded and readers fall out of retention |
 | [use-retrying-workers-repeat-jobs-when-one-joins](use-retrying-workers-repeat-jobs-when-one-joins.md) | `RetryingWorker` repeats hundreds of jobs, out of their keys' order, when a worker joins |
-| [thin-member-that-drops-lost-work-never-rejoins](thin-member-that-drops-lost-work-never-rejoins.md) | An evicted member that drops its lost work never joins again |
-| [stress-early-batches-starve-named-publishers](stress-early-batches-starve-named-publishers.md) | Early batches fill a node's memory for HTTP, so the batches that they wait for are refused |
-| [thin-slow-uplink-stops-named-publisher](thin-slow-uplink-stops-named-publisher.md) | On an uplink of 2 Mbit/s, a named publisher with a backlog stores almost nothing, and stops |
-| [thin-long-blocking-job-is-repeated](thin-long-blocking-job-is-repeated.md) | A job that blocks for longer than the client's timeout is done two or three times |
-| [thin-one-hung-node-fails-new-readers](thin-one-hung-node-fails-new-readers.md) | With one node hung, new readers that begin there wait a minute and fail |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | If the disks of most voters are full but the leader's is not, new topics can outgrow the room that is kept for the root's log, and stop the root |
 | [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | After a crash between its offsets and its commit, a restarted kafkajs program waits until its old transaction times out |
 | [kafka-transaction-errors](../kafka-transaction-errors.md) | If Weft aborts a transaction between Streams' offsets and its commit, that thread ends. Its output stays exact |
@@ -91,6 +86,12 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [thin-member-hands-out-messages-after-their-commit](thin-member-hands-out-messages-after-their-commit.md) | A member whose node was silent handed out messages that others had taken over |
+| [thin-member-that-drops-lost-work-never-rejoins](thin-member-that-drops-lost-work-never-rejoins.md) | An evicted member that drops its lost work never joins again |
+| [thin-one-hung-node-fails-new-readers](thin-one-hung-node-fails-new-readers.md) | With one node hung, new readers that begin there wait a minute and fail |
+| [thin-long-blocking-job-is-repeated](thin-long-blocking-job-is-repeated.md) | A job that blocks for longer than the client's timeout is done two or three times |
+| [thin-slow-uplink-stops-named-publisher](thin-slow-uplink-stops-named-publisher.md) | On an uplink of 2 Mbit/s, a named publisher with a backlog stores almost nothing, and stops |
+| [stress-early-batches-starve-named-publishers](stress-early-batches-starve-named-publishers.md) | Early batches fill a node's memory for HTTP, so the batches that they wait for are refused |
 | [record-trim-of-full-disks-runs-out-of-reserve](record-trim-of-full-disks-runs-out-of-reserve.md) | A trim of full disks can run out of room for a kept topic's copy |
 | [record-full-disks-refuse-repeat-of-stored-batch](record-full-disks-refuse-repeat-of-stored-batch.md) | On full disks, the repeat of a stored POST is told that it is lost |
 | [record-forced-trim-brings-back-deleted-keys](record-forced-trim-brings-back-deleted-keys.md) | A forced trim past a stuck archive brings older values back |

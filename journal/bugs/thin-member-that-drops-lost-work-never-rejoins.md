@@ -1,6 +1,6 @@
 # An evicted member that drops its lost work never joins again
 
-**Open.** Found by an independent test of the Python and Node.js clients.
+**Fixed.** Found by an independent test of the Python and Node.js clients.
 
 **How it shows.** The member waited with no error. After 45 s its group still had no member. The poll timeout does the same to a worker that passes over a message without a commit.
 
@@ -8,6 +8,8 @@
 
 **Cause, from reading the code.** `IssuedReceipts` keeps the member out until a receipt comes back, and that of the `lost` notice would do. The clients commit a notice only once the program has committed the last message that it was handed, lost or not.
 
-**Fix to try.** Let a `lost` notice excuse the lost messages, so that its receipt goes back.
+**Fix.** Once a member has lost all its slots, the messages that it was handed need no commit, so the notice's receipt goes back. That stores nothing for the lost keys.
 
-**Test.** None yet.
+**Test.** "an evicted member that drops its work joins again", in both clients' tests.
+
+**Cost.** None.

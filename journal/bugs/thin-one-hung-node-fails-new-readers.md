@@ -1,6 +1,6 @@
 # With one node hung, new readers that begin there wait a minute and fail
 
-**Open.** Found by an independent test of the Python and Node.js clients.
+**Fixed.** Found by an independent test of the Python and Node.js clients.
 
 **How it shows.** Six of 20 readers in Python, and three in Node.js, failed as `unreachable` after 60 s, while two nodes served the topic.
 
@@ -8,6 +8,8 @@
 
 **Cause, from reading the code.** Such a reader gives its first node 60 s to answer. That equals the default `timeout`, so no time is left for another.
 
-**Fix to try.** Go on to the next node after a short silence, as other requests do.
+**Fix.** A node has 10 s to begin its answer, unless all others have been tried. Then it has the minute, which a long search may need.
 
-**Test.** None yet.
+**Test.** "a reader passes a node that names no history, or is silent", in both clients' tests.
+
+**Cost.** A read whose first message takes over 10 s to find is begun at each node in turn.

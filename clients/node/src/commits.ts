@@ -18,6 +18,10 @@ export class Commits {
   #stored = 0;
   /** A receipt from after a loss of keys is stored, but only for the other keys. */
   #lostUntil = 0;
+  /** The messages up to here were all lost, so need no commit. */
+  #excused = 0;
+  /** Those up to here hold revoked slots. */
+  #revokedAt = 0;
   #isStoring = false;
   #asksForMore = false;
 
@@ -38,23 +42,37 @@ export class Commits {
     if (receipt === this.#issuedReceipt) return;
     this.#issued++;
     this.#issuedReceipt = receipt;
-    if (this.#committed === this.#lastMessage) this.#want(this.#issued, receipt);
+    if (this.#hasNoWork()) this.#want(this.#issued, receipt);
   }
 
   onLost(): void {
     if (this.#stored < this.#lastMessage) this.#lostUntil = this.#lastMessage;
   }
 
+  /** The node lets it join again only once a receipt has come back. */
+  onAllLost(): void {
+    this.#excused = this.#lastMessage;
+    if (this.#issued > this.#lastMessage) this.#want(this.#issued, this.#issuedReceipt);
+  }
+
+  onRevoked(): void {
+    this.#revokedAt = this.#lastMessage;
+  }
+
+  owesRevoked(): boolean {
+    return this.#stored < this.#revokedAt;
+  }
+
   commit(number: number, receipt: string): void {
     if (number <= this.#committed) return;
     this.#committed = number;
-    if (number === this.#lastMessage) this.#want(this.#issued, this.#issuedReceipt);
+    if (this.#hasNoWork()) this.#want(this.#issued, this.#issuedReceipt);
     else this.#want(number, receipt);
   }
 
   /** A program that commits in bulk may need more than the node thinks. */
   onStarved(): void {
-    if (this.#committed === this.#lastMessage) return;
+    if (this.#hasNoWork()) return;
     this.#asksForMore = true;
     this.#want(this.#wanted, this.#wantedReceipt);
   }
@@ -70,6 +88,10 @@ export class Commits {
   end(): void {
     this.#route.close();
     this.#answer.notify();
+  }
+
+  #hasNoWork(): boolean {
+    return Math.max(this.#committed, this.#excused) === this.#lastMessage;
   }
 
   #want(number: number, receipt: string): void {

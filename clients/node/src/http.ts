@@ -16,6 +16,9 @@ const FIRST_ATTEMPT_MS = 5000;
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const SILENCE_STEP_MS = 1000;
+const STEPS = 10;
+/** Without a byte for so long, a node counts as gone. */
+export const SILENCE_MS = 10_000;
 const NEWLINE = 10;
 // A bookmark comes in a header, and grows with the number of topics.
 const HEADER_BYTES = 1 << 20;
@@ -67,8 +70,13 @@ export class Route {
     this.#closer.abort();
   }
 
-  /** Repeats a request until it is answered. */
-  async post<T>(path: string, body?: Buffer | string, headers = {}): Promise<{ answer: T; history?: string }> {
+  /** Repeats a request until it is answered, each time after `turn`. */
+  async post<T>(
+    path: string,
+    body?: Buffer | string,
+    headers = {},
+    turn?: () => Promise<void>,
+  ): Promise<{ answer: T; history?: string }> {
     const retries = new Retries(this, this.transport.timeoutMs);
     let limitMs = FIRST_ATTEMPT_MS;
     let certain = true;
@@ -81,6 +89,7 @@ export class Route {
           body,
           headers,
           Math.min(limitMs, this.transport.timeoutMs),
+          retries,
           async (it) => ({
             answer: JSON.parse(await text(it)),
             history: it.headers["weft-history"] as string | undefined,
@@ -92,12 +101,17 @@ export class Route {
         if (performance.now() - beganMs >= 0.9 * limitMs) limitMs *= 2;
         await retries.after(error, error.code === "internal");
       }
+      const pausedMs = performance.now();
+      await turn?.();
+      retries.excuse(performance.now() - pausedMs);
     }
   }
 
-  async open<T>(path: string, silenceMs: number): Promise<Lines<T>> {
+  /** A node gets all of a long silence to begin its answer only if no other is left to try. */
+  async open<T>(path: string, silenceMs: number, retries: Retries): Promise<Lines<T>> {
     const index = this.index;
-    const lines = await this.#request<Lines<T>>("GET", path, undefined, {}, silenceMs, async (answer) => ({
+    const limitMs = retries.isLastNode() ? silenceMs : Math.min(silenceMs, SILENCE_MS);
+    const lines = await this.#request<Lines<T>>("GET", path, undefined, {}, limitMs, retries, async (answer) => ({
       index,
       header: (name) => answer.headers[name] as string | undefined,
       lists: this.#lists<T>(answer, index, silenceMs),
@@ -150,6 +164,7 @@ export class Route {
     body: Buffer | string | undefined,
     headers: object,
     limitMs: number,
+    retries: Retries,
     use: (answer: IncomingMessage) => Promise<T>,
   ): Promise<T> {
     const { index, transport } = this;
@@ -164,7 +179,7 @@ export class Route {
     });
     // An error after the answer has begun also ends that, which reports it.
     request.on("error", () => {});
-    const timer = setTimeout(() => request.destroy(new Error("no answer")), limitMs);
+    const endAttempt = retries.attempt(limitMs, () => request.destroy(new Error("no answer")));
     try {
       const [answer] = (await once(request.end(body), "response")) as [IncomingMessage];
       transport.hasBeenAnswered = true;
@@ -179,7 +194,7 @@ export class Route {
       }
       throw this.#failure(cause, index);
     } finally {
-      clearTimeout(timer);
+      endAttempt();
     }
   }
 
@@ -212,9 +227,9 @@ export interface Lines<T> {
 /** The pauses between attempts, each at the next node. */
 export class Retries {
   readonly #route: Route;
-  readonly #deadlineMs: number;
   readonly #tried = new Set<number>();
   #untrusted: WeftError | undefined;
+  #deadlineMs: number;
   #index: number;
   #pauseMs = FIRST_PAUSE_MS;
 
@@ -222,6 +237,30 @@ export class Retries {
     this.#route = route;
     this.#index = route.index;
     this.#deadlineMs = performance.now() + patienceMs;
+  }
+
+  isLastNode(): boolean {
+    return new Set([...this.#tried, this.#index]).size === this.#route.transport.nodes.length;
+  }
+
+  excuse(timeMs: number): void {
+    this.#deadlineMs += Math.max(0, timeMs);
+  }
+
+  /** Starts a timeout that counts in steps, so that a blocked loop counts against no node. Returns what ends it. */
+  attempt(limitMs: number, onTimeout: () => void): () => void {
+    const stepMs = limitMs / STEPS;
+    let dueMs = performance.now() + stepMs;
+    let left = STEPS;
+    const timer = setInterval(() => {
+      this.excuse(performance.now() - dueMs);
+      dueMs = performance.now() + stepMs;
+      if (--left === 0) onTimeout();
+    }, stepMs);
+    return () => {
+      clearInterval(timer);
+      this.excuse(performance.now() - dueMs);
+    };
   }
 
   /** Throws the error if no attempt is to follow. */

@@ -1,11 +1,13 @@
 import { Commits } from "./commits.js";
 import { asWeftError, WeftError } from "./errors.js";
-import { type Lines, Retries, Route, target } from "./http.js";
+import { type Lines, Retries, Route, SILENCE_MS, target } from "./http.js";
 import { decode, type Loss, type Message, type MessageLine } from "./messages.js";
-import { SILENCE_MS } from "./reader.js";
 import { Change, Turns } from "./waiting.js";
 
 const READ_AHEAD_BYTES = 16 << 20;
+// A stream is silent for up to two seconds, so no shorter lease would last.
+const SHORTEST_LEASE_MS = 2500;
+const DEFAULT_SESSION_MS = 5000;
 
 export interface MemberOptions {
   group: string;
@@ -43,16 +45,24 @@ class Stream {
   readonly news = new Change();
   error: WeftError | undefined;
   readonly #lines: Lines<Line>;
+  readonly #leaseMs: number;
   readonly #room = new Change();
+  #heardMs = performance.now();
   // A queue: lines are pushed onto the one, and popped off the other.
   #arrived: Entry[] = [];
   #due: Entry[] = [];
   #size = 0;
 
-  constructor(lines: Lines<Line>, route: Route, group: string) {
+  constructor(lines: Lines<Line>, route: Route, group: string, leaseMs: number) {
     this.#lines = lines;
+    this.#leaseMs = leaseMs;
     this.commits = new Commits(new Route(route.transport, lines.index), group, (error) => this.end(error));
     this.#read().catch((thrown) => this.end(asWeftError(thrown)));
+  }
+
+  /** After a silence as long as its session, others may have its keys. A full queue hears nothing. */
+  isInTouch(): boolean {
+    return performance.now() - this.#heardMs < this.#leaseMs || this.#size > READ_AHEAD_BYTES;
   }
 
   take(): Line | undefined {
@@ -74,6 +84,7 @@ class Stream {
   async #read(): Promise<void> {
     for await (const [lines, size] of this.#lines.lists) {
       if (this.error) return;
+      this.#heardMs = performance.now();
       for (const line of lines) this.#add(line, Math.floor(size / lines.length));
       this.news.notify();
       while (this.#size > READ_AHEAD_BYTES) await this.#room.wait();
@@ -114,6 +125,8 @@ export class Member implements AsyncIterable<Message> {
   #stream!: Stream;
   #history: string | undefined;
   #committed: Commits | undefined;
+  /** Those that were revoked while messages were in hand. They have moved only once those are committed. */
+  #revoked: number[] = [];
   #isClosed = false;
 
   private constructor(route: Route, options: MemberOptions) {
@@ -164,7 +177,8 @@ export class Member implements AsyncIterable<Message> {
         if (this.#turns.isOver()) await this.#turns.giveWay();
         if (this.#isClosed) return;
         const { commits, error, news } = this.#stream;
-        const line = this.#stream.take();
+        const isInTouch = this.#stream.isInTouch();
+        const line = isInTouch ? this.#stream.take() : undefined;
         if (line) retries = undefined;
         if (line && "position" in line) {
           const delivery = { commits, number: commits.onMessage(line.receipt), receipt: line.receipt };
@@ -174,12 +188,12 @@ export class Member implements AsyncIterable<Message> {
           await this.#onNotice(line);
           commits.onNotice(line.receipt);
         } else if (error) {
-          await this.#lose([...this.#slots]);
+          await this.#lose([...new Set([...this.#slots, ...this.#unmoved()])]);
           retries ??= new Retries(this.#route, Number.POSITIVE_INFINITY);
           await retries.after(error);
           await this.#join(retries);
         } else {
-          commits.onStarved();
+          if (isInTouch) commits.onStarved();
           await news.wait();
         }
       }
@@ -210,9 +224,10 @@ export class Member implements AsyncIterable<Message> {
     });
     for (;;) {
       try {
-        const lines = await this.#route.open<Line>(path, SILENCE_MS);
+        const lines = await this.#route.open<Line>(path, SILENCE_MS, retries);
         this.#history = lines.header("weft-history");
-        this.#stream = new Stream(lines, this.#route, options.group);
+        const leaseMs = Math.max(SHORTEST_LEASE_MS, options.sessionTimeoutMs ?? DEFAULT_SESSION_MS);
+        this.#stream = new Stream(lines, this.#route, options.group, leaseMs);
         return;
       } catch (thrown) {
         await retries.after(asWeftError(thrown));
@@ -226,16 +241,24 @@ export class Member implements AsyncIterable<Message> {
       await this.#options.onAssigned?.(slots);
     } else if (notice === "revoked") {
       for (const slot of slots) this.#slots.delete(slot);
+      this.#revoked = [...this.#unmoved(), ...slots];
+      this.#stream.commits.onRevoked();
       await this.#options.onRevoked?.(slots);
     } else if (notice === "lost") {
       await this.#lose(slots);
+      if (this.#slots.size + this.#unmoved().length === 0) this.#stream.commits.onAllLost();
     } else if (notice === "trimmed") {
       if (!this.#options.onLoss) throw new WeftError("trimmed", message);
       await this.#options.onLoss({ start: from, end: to, certain, message });
     }
   }
 
+  #unmoved(): number[] {
+    return this.#stream.commits.owesRevoked() ? this.#revoked : [];
+  }
+
   async #lose(slots: number[]): Promise<void> {
+    this.#revoked = this.#revoked.filter((slot) => !slots.includes(slot));
     for (const slot of slots) this.#slots.delete(slot);
     if (slots.length > 0) await this.#options.onLost?.(slots);
   }

@@ -6,6 +6,9 @@ import { Change, Turns } from "./waiting.js";
 
 // The cluster's limit on a name's batches, from its oldest unanswered one on.
 const WINDOW = 16;
+const FIRST_WINDOW = 2;
+// A later answer shows that batches queue somewhere, and soon they would time out.
+const LATE_MS = 2000;
 // Beyond so many, only full batches are sent, so that a busy publisher's batches grow.
 const EAGER_BATCHES = 4;
 const BATCH_CHARS = 256 << 10;
@@ -65,6 +68,7 @@ export class Publisher {
   #history: string | undefined;
   #sequence: number;
   #batchesSent = 0;
+  #window = FIRST_WINDOW;
   #size = 0;
   #failure: WeftError | undefined;
   #isClosed = false;
@@ -136,7 +140,7 @@ export class Publisher {
   #sendBatches(): void {
     while (this.#unsent.length > 0) {
       const most = !this.#session ? 1 : this.#unsent.length > 1 ? WINDOW : EAGER_BATCHES;
-      if (this.#sent.length >= most) return;
+      if (this.#sent.length >= Math.min(most, this.#window)) return;
       const batch = this.#unsent.shift() as Batch;
       this.#sent.push(batch);
       void this.#store(batch, ++this.#batchesSent).then((answer) => {
@@ -153,7 +157,11 @@ export class Publisher {
     const path = target("/v1/messages", { ...place, history: this.#history });
     const headers = this.#session ? {} : { "Idempotency-Key": this.#key, "Idempotency-Sequence": number };
     try {
-      const { answer, history } = await this.#route.post<{ position: number }>(path, body, headers);
+      const beganMs = performance.now();
+      const turn = () => this.#awaitTurn(batch);
+      const { answer, history } = await this.#route.post<{ position: number }>(path, body, headers, turn);
+      const isLate = performance.now() - beganMs > LATE_MS;
+      this.#window = isLate ? Math.max(1, this.#window >> 1) : Math.min(WINDOW, this.#window + 1);
       this.#history = history;
       return answer.position;
     } catch (thrown) {
@@ -162,6 +170,12 @@ export class Publisher {
       error.certain &&= error.code !== "fenced" && error.code !== "sequence_used";
       return error;
     }
+  }
+
+  /** After a failure the oldest batch goes alone, since the others could take the room that it needs. */
+  async #awaitTurn(batch: Batch): Promise<void> {
+    this.#window = 1;
+    while (this.#sent.indexOf(batch) >= this.#window) await this.#room.wait();
   }
 
   #settleAnswered(): void {

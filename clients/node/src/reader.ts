@@ -1,9 +1,8 @@
 import { asWeftError, WeftError } from "./errors.js";
-import { type Lines, Retries, type Route, target } from "./http.js";
+import { type Lines, Retries, type Route, SILENCE_MS, target } from "./http.js";
 import { decode, type Loss, type Message, type MessageLine } from "./messages.js";
 
-// The time without a byte after which a node counts as gone. Only a stream that follows has heartbeats.
-export const SILENCE_MS = 10_000;
+// Only a stream that follows has heartbeats.
 const SILENCE_WITHOUT_HEARTBEATS_MS = 60_000;
 
 export interface ReaderOptions {
@@ -71,7 +70,7 @@ export class Reader implements AsyncIterable<Message> {
     for (;;) {
       const path = target("/v1/messages", { ...parameters, from: this.bookmark, history: this.history });
       try {
-        this.#lines = await this.#route.open(path, follow ? SILENCE_MS : SILENCE_WITHOUT_HEARTBEATS_MS);
+        this.#lines = await this.#route.open(path, follow ? SILENCE_MS : SILENCE_WITHOUT_HEARTBEATS_MS, retries);
         this.history = this.#lines.header("weft-history");
         return this.#goOnFrom(this.#lines.header("weft-bookmark") ?? this.bookmark);
       } catch (thrown) {

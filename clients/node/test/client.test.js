@@ -253,7 +253,8 @@ test("messages of lost keys are not handed out", async () => {
   const line = (position = 0, slot = 0) => ({ position, slot, topic, headers: [], timestamp: 0 });
   const lines = [line(0, 0), line(1, 1), line(2, 0), { notice: "lost", slots: [0] }, line(3, 1)];
   const body = lines.map((each, index) => `${JSON.stringify({ ...each, receipt: `${index}` })}\n`).join("");
-  const node = http.createServer((_, answer) => answer.write(body)).listen(port + 2, host);
+  const node = http.createServer((_, answer) => answer.setHeader("Weft-History", "a-0").write(body));
+  node.listen(port + 2, host);
   const client = new Weft({ servers: `${host}:${port + 2}` });
   try {
     const member = await client.member({ group: "g" });
@@ -338,7 +339,9 @@ test("a read to the end asks for more than a page, and keeps a long bookmark", a
   let count = 0;
   const node = http.createServer((request, answer) => {
     count = Number(new URL(request.url ?? "", "http://node").searchParams.get("count"));
-    answer.writeHead(200, { "Weft-Bookmark": bookmark }).end(`${JSON.stringify({ from: bookmark })}\n`);
+    answer
+      .writeHead(200, { "Weft-Bookmark": bookmark, "Weft-History": "a-0" })
+      .end(`${JSON.stringify({ from: bookmark })}\n`);
   });
   await once(node.listen(port + 2, host), "listening");
   const client = new Weft({ servers: `${host}:${port + 2}`, timeoutMs: 1000 });
@@ -348,6 +351,131 @@ test("a read to the end asks for more than a page, and keeps a long bookmark", a
   } finally {
     client.close();
     node.close();
+  }
+});
+
+const LINE = { slot: 0, topic: "t", headers: [], timestamp: 0 };
+const HEAD = { "Weft-History": "a-0", "Weft-Bookmark": "0" };
+
+/** @param {object[]} lines */
+const textOf = (...lines) =>
+  lines.map((line) => `${JSON.stringify({ receipt: JSON.stringify(line), ...line })}\n`).join("");
+
+/** Runs a test against a node that is only a script. @param {http.RequestListener} serve @param {(client: Weft) => Promise<void>} use */
+async function scripted(serve, use, timeoutMs = 60_000) {
+  const node = http.createServer(serve);
+  await once(node.listen(port + 2, host), "listening");
+  const client = new Weft({ servers: [`${host}:${port + 2}`, `${host}:${port + 2}`], timeoutMs });
+  try {
+    await use(client);
+  } finally {
+    client.close();
+    node.closeAllConnections();
+    await once(node.close(), "close");
+  }
+}
+
+test("a reader passes a node that names no history, or is silent", async () => {
+  for (const first of [{ "Weft-Bookmark": "0" }, undefined]) {
+    let requests = 0;
+    await scripted(
+      (_, answer) => {
+        const head = requests++ === 0 ? first : HEAD;
+        if (head) answer.writeHead(200, head).end(textOf({ from: "0" }));
+      },
+      async (client) => assert.equal((await client.reader()).history, "a-0"),
+      20_000,
+    );
+  }
+});
+
+test("a member that is out of touch hands nothing out", async () => {
+  let goOn = () => {};
+  await scripted(
+    (request, answer) => {
+      if (request.method === "POST") return void answer.end("{}");
+      answer.writeHead(200, HEAD).write(textOf({ ...LINE, position: 0 }, { ...LINE, position: 1 }));
+      goOn = () => answer.write(textOf({ notice: "lost", slots: [0] }, { ...LINE, position: 2 }));
+    },
+    async (client) => {
+      const member = await client.member({ group: "g", sessionTimeoutMs: 500 });
+      await next(member);
+      await sleep(2600);
+      setTimeout(goOn, 200);
+      assert.equal((await next(member)).position, 2);
+    },
+  );
+});
+
+test("revoked slots with work in hand are lost with the stream", async () => {
+  const lines = [
+    { notice: "assigned", slots: [0, 1] },
+    { ...LINE, position: 0 },
+    { notice: "revoked", slots: [0] },
+  ];
+  /** @type {number[]} */
+  const lost = [];
+  let end = () => {};
+  await scripted(
+    (request, answer) => {
+      if (request.method === "POST") return void answer.end("{}");
+      answer.writeHead(200, HEAD).write(textOf(...lines));
+      end = () => answer.end();
+    },
+    async (client) => {
+      const member = await client.member({
+        group: "g",
+        onRevoked: () => end(),
+        onLost: (slots) => lost.push(...slots),
+      });
+      await next(member);
+      await next(member);
+      assert.deepEqual(lost.sort(), [0, 1]);
+    },
+  );
+});
+
+test("after a refusal the oldest batch goes alone", async () => {
+  /** @type {number[]} */
+  const sequences = [];
+  await scripted(
+    async (request, answer) => {
+      const sequence = new URL(request.url ?? "", "http://node").searchParams.get("sequence");
+      await once(request.resume(), "end");
+      if (sequence === null) return void answer.end(JSON.stringify({ session: "s", count: 0 }));
+      sequences.push(Number(sequence));
+      const isStored = sequences.filter((each) => each === 0).length > 3;
+      answer.writeHead(isStored ? 200 : 503).end(JSON.stringify({ position: Number(sequence) }));
+    },
+    async (client) => {
+      const publisher = await client.publisher({ name: "p" });
+      for (let left = 8; left > 0; left--) await publisher.send({ topic: "t", value: "x".repeat(200_000) });
+      await publisher.close();
+      assert.ok(sequences.lastIndexOf(0) <= 4, `${sequences}`);
+    },
+  );
+});
+
+test("an evicted member that drops its work joins again", async () => {
+  const positions = await fill(1);
+  const member = await join({ name: "bulk" });
+  await next(member);
+  await command("groups", "evict", `組 /${topic}`, "bulk");
+  assert.deepEqual(
+    positionsOf([await Promise.race([next(member), sleep(30_000, Object(), { ref: false })])]),
+    positions,
+  );
+});
+
+test("a blocked loop is no timeout", async () => {
+  const client = new Weft({ servers: server, tls, token, timeoutMs: 1000 });
+  try {
+    const ack = await (await client.publisher()).send({ topic, value: "a" });
+    await new Promise(setImmediate);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1500);
+    await ack.position();
+  } finally {
+    client.close();
   }
 });
 

@@ -5,8 +5,9 @@ import json
 import os
 import random
 import subprocess
+import time
 import unittest
-from collections.abc import AsyncIterable, Callable
+from collections.abc import AsyncIterable, Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,12 @@ SERVER = os.environ["WEFT_SERVER"]
 HOST, PORT = SERVER.split(":")[0], int(SERVER.split(":")[1])
 CA, TOKEN = os.environ["WEFT_CA_FILE"], Path(os.environ["WEFT_TOKEN_FILE"]).read_text()
 OWN = {"Weft-Error": "true"}
+HEAD = {"Weft-History": "a-0", "Weft-Bookmark": "0"}
+LINE: dict[str, object] = dict(slot=0, topic="t", key=None, value=None, headers=[], timestamp=0)
+
+
+def text_of(*lines: dict[str, object]) -> bytes:
+    return "".join(json.dumps({"receipt": str(line), **line}) + "\n" for line in lines).encode()
 
 
 async def command(*words: object) -> str:
@@ -244,7 +251,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             body = "".join(json.dumps({**each, "receipt": str(each)}) + "\n" for each in lines)
             with closing(writer), suppress(asyncio.CancelledError):
                 await reader.readuntil(b"\r\n\r\n")
-                writer.write(b"HTTP/1.1 200 OK\r\n\r\n" + body.encode())
+                writer.write(b"HTTP/1.1 200 OK\r\nWeft-History: a-0\r\n\r\n" + body.encode())
                 await reader.read()
 
         self.addCleanup((await asyncio.start_server(serve, HOST, PORT + 2)).close)
@@ -336,13 +343,98 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def serve(request: web.BaseRequest) -> web.Response:
             counts.append(int(request.query["count"]))
-            return web.Response(text=json.dumps({"from": bookmark}) + "\n", headers={"Weft-Bookmark": bookmark})
+            return web.Response(text=json.dumps({"from": bookmark}) + "\n", headers={**HEAD, "Weft-Bookmark": bookmark})
 
         node = await asyncio.get_running_loop().create_server(web.Server(serve), HOST, PORT + 2)
         self.addCleanup(node.close)
         async with Weft(f"{HOST}:{PORT + 2}", timeout=1) as weft, weft.reader("t") as reader:
             self.assertEqual(reader.bookmark, bookmark)
         self.assertGreater(counts[0], 1 << 50)
+
+    async def scripted(self, serve: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]) -> Weft:
+        """A client of two nodes that are only a script."""
+        node = await asyncio.get_running_loop().create_server(web.Server(serve), HOST, PORT + 2)
+        self.addCleanup(node.close)
+        return await self.enterAsyncContext(Weft([f"{HOST}:{PORT + 2}"] * 2, timeout=20))
+
+    async def streaming(self, first: bytes, then: asyncio.Event, last: bytes | None) -> Weft:
+        """Its nodes take every commit. Without `last` their streams end."""
+
+        async def serve(request: web.BaseRequest) -> web.StreamResponse:
+            if request.method == "POST":
+                return web.json_response({})
+            await (answer := web.StreamResponse(headers=HEAD)).prepare(request)
+            await answer.write(first)
+            await then.wait()
+            then.clear()
+            if last:
+                await answer.write(last)
+                await then.wait()
+            return answer
+
+        return await self.scripted(serve)
+
+    async def test_a_reader_passes_a_node_that_names_no_history_or_is_silent(self) -> None:
+        heads = [{"Weft-Bookmark": "0"}, HEAD, {}, HEAD]
+
+        async def serve(_: web.BaseRequest) -> web.Response:
+            if not (head := heads.pop(0)):
+                await asyncio.Event().wait()
+            return web.Response(body=text_of({"from": "0"}), headers=head)
+
+        weft = await self.scripted(serve)
+        for _ in range(2):
+            async with weft.reader("t") as reader:
+                self.assertEqual(reader.history, "a-0")
+
+    async def test_a_member_that_is_out_of_touch_hands_nothing_out(self) -> None:
+        first, later = text_of({**LINE, "position": 0}, {**LINE, "position": 1}), asyncio.Event()
+        weft = await self.streaming(first, later, text_of({"notice": "lost", "slots": [0]}, {**LINE, "position": 2}))
+        async with weft.member("g", session_timeout=0.5) as member:
+            await anext(member)
+            await asyncio.sleep(2.6)
+            asyncio.get_running_loop().call_later(0.2, later.set)
+            self.assertEqual((await anext(member)).position, 2)
+
+    async def test_revoked_slots_with_work_in_hand_are_lost_with_the_stream(self) -> None:
+        lost, end = set[int](), asyncio.Event()
+        lines = text_of(
+            {"notice": "assigned", "slots": [0, 1]}, {**LINE, "position": 0}, {"notice": "revoked", "slots": [0]}
+        )
+        weft = await self.streaming(lines, end, None)
+        async with weft.member("g", on_revoked=lambda _: end.set(), on_lost=lost.update) as member:
+            await anext(member)
+            await anext(member)
+        self.assertEqual(lost, {0, 1})
+
+    async def test_after_a_refusal_the_oldest_batch_goes_alone(self) -> None:
+        sequences = list[int]()
+
+        async def serve(request: web.BaseRequest) -> web.Response:
+            await request.read()
+            if "sequence" not in request.query:
+                return web.json_response({"session": "s", "count": 0})
+            sequences.append(sequence := int(request.query["sequence"]))
+            return web.json_response({"position": sequence}, status=200 if sequences.count(0) > 3 else 503)
+
+        async with (await self.scripted(serve)).publisher("p") as publisher:
+            for _ in range(8):
+                await publisher.send("t", "x" * 200_000)
+        self.assertEqual(sequences[:5].count(0), 4, sequences)
+
+    async def test_an_evicted_member_that_drops_its_work_joins_again(self) -> None:
+        positions = await self.fill(1)
+        member = await self.join(name="bulk")
+        await anext(member)
+        await command("groups", "evict", f"組 /{self.topic}", "bulk")
+        self.assertEqual([(await asyncio.wait_for(anext(member), 30)).position], positions)
+
+    async def test_a_blocked_loop_is_no_timeout(self) -> None:
+        async with Weft(SERVER, tls=CA, token=TOKEN, timeout=1) as weft, weft.publisher() as publisher:
+            await publisher.send(self.topic, "a")
+            for _ in range(3):
+                await asyncio.sleep(0)
+            time.sleep(1.5)  # noqa: ASYNC251
 
     async def test_deleted_messages_are_an_error_unless_accepted(self) -> None:
         positions, losses = await self.fill(10), list[Loss]()

@@ -21,6 +21,8 @@ class Commits:
         self._committed = self._stored = 0
         # A receipt from after a loss of keys is stored, but only for the other keys.
         self._lost_until = 0
+        # The messages up to the first were all lost, so need no commit. Those up to the second hold revoked slots.
+        self._excused = self._revoked_at = 0
         self._has_ended = self._asks_for_more = False
         self._task: asyncio.Task[None] | None = None
         self._answer = asyncio.Event()
@@ -41,6 +43,17 @@ class Commits:
         if self._stored < self._last_message:
             self._lost_until = self._last_message
 
+    def on_all_lost(self) -> None:
+        """The node lets it join again only once a receipt has come back."""
+        self._excused = self._last_message
+        self._want_notices()
+
+    def on_revoked(self) -> None:
+        self._revoked_at = self._last_message
+
+    def owes_revoked(self) -> bool:
+        return self._stored < self._revoked_at
+
     def commit(self, number: int, receipt: str) -> None:
         if number > self._committed:
             self._committed = number
@@ -49,7 +62,7 @@ class Commits:
 
     def on_starved(self) -> None:
         """A program that commits in bulk may need more than the node thinks."""
-        if self._committed < self._last_message:
+        if max(self._committed, self._excused) < self._last_message:
             self._asks_for_more = True
             self._want(self._wanted, self._wanted_receipt)
 
@@ -67,7 +80,7 @@ class Commits:
             self._task.cancel()
 
     def _want_notices(self) -> None:
-        if self._committed == self._last_message < self._issued:
+        if max(self._committed, self._excused) == self._last_message < self._issued:
             self._want(self._issued, self._issued_receipt)
 
     def _want(self, number: int, receipt: str) -> None:

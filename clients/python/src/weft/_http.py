@@ -6,8 +6,8 @@ import logging
 import random
 import ssl
 import time
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -24,6 +24,10 @@ _FIRST_ATTEMPT = 5.0
 _FIRST_PAUSE = 0.02
 _LONGEST_PAUSE = 1.0
 _TURN = 0.002
+_STEPS = 10
+
+# Seconds without a byte after which a node counts as gone.
+SILENCE = 10.0
 
 # A larger body is written in pieces.
 _WRITE_BYTES = 1 << 20
@@ -68,9 +72,13 @@ class Route:
             self.index = (index + 1) % len(self.transport.nodes)
 
     async def post(
-        self, path: str, body: bytes = b"", headers: Mapping[str, str] | None = None
+        self,
+        path: str,
+        body: bytes = b"",
+        headers: Mapping[str, str] | None = None,
+        turn: Callable[[], Awaitable[None]] | None = None,
     ) -> tuple[dict[str, Any], str | None]:
-        """Repeats a request until it is answered. Returns the answer and the cluster's history."""
+        """Repeats a request until it is answered, each time after `turn`. Returns the answer and the history."""
         retries = Retries(self, self.transport.timeout)
         limit, certain = _FIRST_ATTEMPT, True
         while True:
@@ -78,7 +86,7 @@ class Route:
             try:
                 with self._unreachable():
                     async with (
-                        asyncio.timeout(min(limit, self.transport.timeout)),
+                        retries.attempt(min(limit, self.transport.timeout)),
                         await self._request("POST", path, body, headers) as answer,
                     ):
                         return orjson.loads(await answer.read()), answer.headers.get("Weft-History")
@@ -87,11 +95,16 @@ class Route:
                 if time.monotonic() - began >= limit:
                     limit *= 2
                 await retries.after(error, error.code == "internal")
+            if turn:
+                began = time.monotonic()
+                await turn()
+                retries.excuse(time.monotonic() - began)
 
-    async def open(self, path: str, silence: float) -> "Lines":
+    async def open(self, path: str, silence: float, retries: "Retries") -> "Lines":
+        """A node gets all of a long `silence` to begin its answer only if no other is left to try."""
         index = self.index
         with self._unreachable():
-            async with asyncio.timeout(silence):
+            async with retries.attempt(silence if retries.is_last_node() else min(silence, SILENCE)):
                 answer = await self._request("GET", path, None, None)
         if "Weft-History" not in answer.headers:
             # A node of release 0.6 names none if it was asked before it had joined its cluster.
@@ -181,6 +194,35 @@ class Retries:
         self._pause = _FIRST_PAUSE
         self._tried: set[int] = set()
         self._untrusted: WeftError | None = None
+
+    def is_last_node(self) -> bool:
+        return len(self._tried | {self._index}) == len(self._route.transport.nodes)
+
+    def excuse(self, seconds: float) -> None:
+        self._deadline += seconds
+
+    @asynccontextmanager
+    async def attempt(self, seconds: float) -> AsyncIterator[None]:
+        """A timeout that counts in steps. So the time in which a program blocks its own loop counts against no node."""
+        loop, step = asyncio.get_running_loop(), seconds / _STEPS
+        due = loop.time() + step
+
+        def tick(left: int) -> None:
+            nonlocal timer, due
+            self.excuse(max(0, loop.time() - due))
+            due = loop.time() + step
+            if left:
+                timer = loop.call_at(due, tick, left - 1)
+            else:
+                timeout.reschedule(0)
+
+        async with asyncio.timeout(None) as timeout:
+            timer = loop.call_at(due, tick, _STEPS - 1)
+            try:
+                yield
+            finally:
+                timer.cancel()
+                self.excuse(max(0, loop.time() - due))
 
     async def after(self, error: WeftError, may_pass: bool = False) -> None:
         """Raises the error if no attempt is to follow."""

@@ -1,5 +1,6 @@
 import asyncio
 import math
+import time
 from collections import deque
 from contextlib import aclosing, closing, suppress
 from dataclasses import dataclass
@@ -7,12 +8,16 @@ from typing import Any, Self
 
 from ._commits import Commits
 from ._errors import WeftError
-from ._http import Lines, Retries, Route, Turns, target
+from ._http import SILENCE, Lines, Retries, Route, Turns, target
 from ._messages import Loss, Message
-from ._reader import SILENCE, Callback, call
+from ._reader import Callback, call
 from ._step import Step, start_task
 
 _READ_AHEAD_BYTES = 16 << 20
+
+# Seconds. A stream is silent for up to two, so no shorter lease would last.
+_SHORTEST_LEASE = 2.5
+_DEFAULT_SESSION_MS = 5000
 
 
 @dataclass(frozen=True)
@@ -26,15 +31,21 @@ class Listener:
 class _Stream:
     """One stay in the group. It reads ahead, so that messages of keys that have been lost are never handed out."""
 
-    def __init__(self, lines: Lines, route: Route, group: str) -> None:
+    def __init__(self, lines: Lines, route: Route, group: str, lease: float) -> None:
         self.commits = Commits(Route(route.transport, lines.index), group, self.end)
         self.queue: deque[tuple[dict[str, Any], int]] = deque()
         self.error: WeftError | None = None
         self.news = asyncio.Event()
         self._lines = lines
+        self._lease = lease
+        self._heard = time.monotonic()
         self._size = 0
         self._room = asyncio.Event()
         self._task = start_task(self._read(), self.end)
+
+    def is_in_touch(self) -> bool:
+        """After a silence as long as its session, others may have its keys. A full queue hears nothing."""
+        return time.monotonic() - self._heard < self._lease or self._size > _READ_AHEAD_BYTES
 
     def take(self) -> dict[str, Any]:
         line, size = self.queue.popleft()
@@ -55,6 +66,7 @@ class _Stream:
             with closing(self._lines):
                 async with aclosing(self._lines.lists) as lists:
                     async for lines, size in lists:
+                        self._heard = time.monotonic()
                         for line in lines:
                             self._add(line, size // len(lines))
                         self.news.set()
@@ -86,7 +98,11 @@ class Member:
         self._route = route
         self._group = group
         self._parameters = {**parameters, "group": group, "follow": True, "terse": True, "paced": True}
+        session_ms = parameters.get("session_timeout_ms")
+        self._lease = max(_SHORTEST_LEASE, (session_ms if isinstance(session_ms, int) else _DEFAULT_SESSION_MS) / 1000)
         self._listener = listener
+        # Those that were revoked while messages were in hand. They have moved only once those are committed.
+        self._revoked: frozenset[int] = frozenset()
         self._stream: _Stream | None = None
         self._committed: Commits | None = None
         self._is_closed = False
@@ -135,7 +151,7 @@ class Member:
         while (stream := self._stream) and not self._is_closed:
             if self._notice:
                 await self._telling.wait()
-            elif stream.queue:
+            elif stream.queue and stream.is_in_touch():
                 line = stream.take()
                 self._retries = None
                 if "position" in line:
@@ -146,7 +162,8 @@ class Member:
             elif stream.error:
                 await self._rejoining.wait()
             else:
-                stream.commits.on_starved()
+                if not stream.queue:
+                    stream.commits.on_starved()
                 stream.news.clear()
                 await stream.news.wait()
         raise StopAsyncIteration
@@ -154,13 +171,13 @@ class Member:
     async def _tell(self) -> None:
         """No message follows a notice, and no commit passes it, until its callback has returned."""
         if self._stream and self._notice:
-            await self._on_notice(self._notice)
+            await self._on_notice(self._notice, self._stream.commits)
             self._stream.commits.on_notice(self._notice["receipt"])
             self._notice = None
 
     async def _rejoin(self) -> None:
         if self._stream and self._stream.error and not self._is_closed:
-            await self._lose(self.slots)
+            await self._lose(self.slots | self._unmoved(self._stream.commits))
             self._retries = self._retries or Retries(self._route, math.inf)
             await self._retries.after(self._stream.error)
             await self._join(self._retries)
@@ -168,15 +185,18 @@ class Member:
     async def _join(self, retries: Retries) -> None:
         while True:
             try:
-                lines = await self._route.open(target("/v1/messages", self._parameters), SILENCE)
+                lines = await self._route.open(target("/v1/messages", self._parameters), SILENCE, retries)
             except WeftError as error:
                 await retries.after(error)
             else:
                 self._parameters["history"] = lines.headers["Weft-History"]
-                self._stream = _Stream(lines, self._route, self._group)
+                self._stream = _Stream(lines, self._route, self._group, self._lease)
                 return
 
-    async def _on_notice(self, line: dict[str, Any]) -> None:
+    def _unmoved(self, commits: Commits) -> frozenset[int]:
+        return self._revoked if commits.owes_revoked() else frozenset()
+
+    async def _on_notice(self, line: dict[str, Any], commits: Commits) -> None:
         slots = frozenset[int](line.get("slots", ()))
         match line.get("notice"):
             case "assigned":
@@ -184,9 +204,13 @@ class Member:
                 await call(self._listener.on_assigned, slots)
             case "revoked":
                 self.slots -= slots
+                self._revoked = self._unmoved(commits) | slots
+                commits.on_revoked()
                 await call(self._listener.on_revoked, slots)
             case "lost":
                 await self._lose(slots)
+                if not self.slots | self._unmoved(commits):
+                    commits.on_all_lost()
             case "trimmed":
                 if not self._listener.on_loss:
                     raise WeftError("trimmed", line["message"])
@@ -195,4 +219,5 @@ class Member:
     async def _lose(self, slots: frozenset[int]) -> None:
         if slots:
             self.slots -= slots
+            self._revoked -= slots
             await call(self._listener.on_lost, slots)

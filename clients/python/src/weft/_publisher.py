@@ -1,4 +1,5 @@
 import asyncio
+import time
 import uuid
 from collections import deque
 from typing import Self
@@ -10,6 +11,9 @@ from ._messages import Data, Headers, encode
 
 # The cluster's limit on a name's batches, from its oldest unanswered one on.
 _WINDOW = 16
+_FIRST_WINDOW = 2
+# Seconds. A later answer shows that batches queue somewhere, and soon they would time out.
+_LATE = 2.0
 # Beyond so many, only full batches are sent, so that a busy publisher's batches grow.
 _EAGER_BATCHES = 4
 _BATCH_BYTES = 256 << 10
@@ -64,6 +68,7 @@ class Publisher:
         self._is_open = False
         self._sequence = 0
         self._batches_sent = 0
+        self._window = _FIRST_WINDOW
         self._size = 0
         self._unsent: deque[_Batch] = deque()
         self._sent: deque[_Batch] = deque()
@@ -146,7 +151,7 @@ class Publisher:
     def _send_batches(self) -> None:
         while self._unsent:
             most = 1 if self._session is None else _WINDOW if len(self._unsent) > 1 else _EAGER_BATCHES
-            if len(self._sent) >= most:
+            if len(self._sent) >= min(most, self._window):
                 return
             batch = self._unsent.popleft()
             self._sent.append(batch)
@@ -163,7 +168,10 @@ class Publisher:
             place, headers = {"session": self._session, "sequence": batch.sequence}, None
         try:
             path = target("/v1/messages", {**place, "history": self._history})
-            answer, self._history = await self._route.post(path, body, headers)
+            began = time.monotonic()
+            answer, self._history = await self._route.post(path, body, headers, lambda: self._await_turn(batch))
+            is_late = time.monotonic() - began > _LATE
+            self._window = max(1, self._window // 2) if is_late else min(_WINDOW, self._window + 1)
             return int(answer["position"])
         except WeftError as error:
             if error.code == "trimmed" and "position" in error.details:
@@ -172,6 +180,12 @@ class Publisher:
             return error
         except Exception as cause:
             return WeftError("closed" if self._route.transport.session.closed else "internal", repr(cause), False)
+
+    async def _await_turn(self, batch: _Batch) -> None:
+        """After a failure the oldest batch goes alone, since the others could take the room that it needs."""
+        self._window = 1
+        while self._sent.index(batch) >= self._window:
+            await self._sent[0].settled.wait()
 
     def _settle_answered(self, _: object) -> None:
         while self._sent and (request := self._sent[0].request) and request.done():

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, Self, TypeVar
 
 from ._errors import WeftError
-from ._http import Lines, Retries, Route, target
+from ._http import SILENCE, Lines, Retries, Route, target
 from ._messages import Loss, Message
 from ._step import Step
 
@@ -13,8 +13,7 @@ T = TypeVar("T")
 Callback = Callable[[T], object] | None
 """A plain function or a coroutine function."""
 
-# Seconds without a byte after which a node counts as gone. Only a stream that follows has heartbeats.
-SILENCE = 10.0
+# Only a stream that follows has heartbeats.
 _SILENCE_WITHOUT_HEARTBEATS = 60.0
 
 # A read with no count is one page, whose end stays where it was though compaction replaces a message by a later one.
@@ -96,7 +95,8 @@ class Reader:
         while True:
             path = target("/v1/messages", {**self._parameters, "from": self.bookmark, "history": self.history})
             try:
-                self._lines = await self._route.open(path, SILENCE if self._follow else _SILENCE_WITHOUT_HEARTBEATS)
+                silence = SILENCE if self._follow else _SILENCE_WITHOUT_HEARTBEATS
+                self._lines = await self._route.open(path, silence, retries)
             except WeftError as error:
                 await self._recover(error, retries)
             else:

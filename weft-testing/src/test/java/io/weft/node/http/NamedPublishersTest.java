@@ -1,12 +1,12 @@
 package io.weft.node.http;
 
-import io.weft.protocol.memory.MemoryUse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weft.client.Publisher;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.publish.RelayedBatches;
 import java.util.ArrayList;
 import java.util.List;
