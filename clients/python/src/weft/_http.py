@@ -206,6 +206,7 @@ class Retries:
         """A timeout that counts in steps. So the time in which a program blocks its own loop counts against no node."""
         loop, step = asyncio.get_running_loop(), seconds / _STEPS
         due = loop.time() + step
+        timer: asyncio.TimerHandle
 
         def tick(left: int) -> None:
             nonlocal timer, due
