@@ -386,6 +386,8 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             partition, partitions = history.header.get("partition", (0, 1))
             position, got = None, []
             given_up = self.given_up() if history.header.get("style") == "recovered" else ()
+            shared_end = min((int(event.fields[2]) for event in self.run.all(history.header.get("style"))
+                              if event.kind in ("recovered", "restored")), default=self.end)
             if "partition" in history.header:
                 self.check_resets(history)
             for kind, time, fields in history.events:
@@ -396,7 +398,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                 elif kind == "at":
                     reached = int(fields[0])
                     # A key that no share has had is expected of them all.
-                    due = [m.position for m in self.between(position, reached)
+                    due = [m.position for m in self.between(position, min(reached, shared_end))
                            if (topics is None or m.topic in topics)
                            and (partitions == 1 or kafka_hash(m.key) % partitions == partition)
                            and (share is None or shares.get(m.key, share) == share) and m.position not in given_up]

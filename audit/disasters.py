@@ -29,7 +29,8 @@ class Disasters:
         self.cluster.kill(self.cluster.nodes)
         yield
         status = recording.await_status(lambda status: status["ready"], kind)
-        recording.history.event(kind, status["history"], status["start"], status["end"])
+        # The log's own end lies beyond the hole with which the new history begins.
+        recording.history.event(kind, status["history"], status["start"], status["start"] + status["messages"])
         recording.start_client(kind, (), f"read:{kind}", tools=recording.tools)
         recording.tell_all(f"finish {status['end']}")
         recording.kill_clients()

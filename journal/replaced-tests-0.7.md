@@ -34,6 +34,8 @@ The first two rows asserted [the aborts that lost data](bugs/report-spring-skips
 | `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing. So seed 5 no longer meets [a bug that is open](bugs/product-running-consumer-passes-forced-trim.md) | No second reader yet |
 | `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing | The simulation was wrong: a real listener stamps those commits. No check is lost |
 | `ForgottenTransactionsTest` | It asks a listener for the commit, as consumers do, where it read the stored number. That is now [a lower bound with a mark](bugs/fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md). The expected offsets are the same | Not yet read |
+| Tests that expected the first position after a restore or a recovery of voters, in `AdoptionTest`, `ArchiveRecoveryTest`, `BackupTest`, `CaughtUpOffsetsTest`, `RecoveryCommandsTest`, `HistoryTest`, `KafkaRollbackTest`, `LossRecoveryTest`, `RecoveredIndexTest`, `RollbackTest`, `StaleRootTest`, `StoredCluster`, `TwoTimelinesTest` and `VoterChangesTest` | The log now goes on [after a hole](bugs/bare-kafka-offset-reads-another-history.md). They expect the same numbers less that hole, which they take from the status | Not yet read |
+| The audit's readers after a recovery or a restore | They must get the same messages. The end of those is now the status's start plus its `messages`, since its `end` lies beyond the hole | Not yet read |
 
 ## Forced trims of kept topics
 

@@ -39,7 +39,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-transactional-send-told-low-offset](kafka-transactional-send-told-low-offset.md) | A send in a Kafka transaction is told too low an offset if its partition is shared |
 | [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
-| [bare-kafka-offset-reads-another-history](bare-kafka-offset-reads-another-history.md) | After a restore, a Kafka offset with no leader epoch can skip records of the new history |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
@@ -106,6 +105,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |
 | [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |
 | [kafka-closed-producers-use-up-transactions-memory](kafka-closed-producers-use-up-transactions-memory.md) | Finished jobs with transactional ids of their own locked new producers out |
+| [bare-kafka-offset-reads-another-history](bare-kafka-offset-reads-another-history.md) | After a restore, a Kafka offset with no leader epoch skipped records of the new history |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | Creating topics on full disks stopped the root |
 | [tools-recovery-keeps-commits-of-forgotten-transactions](tools-recovery-keeps-commits-of-forgotten-transactions.md) | A recovery kept a group's commits of forgotten transactions |
 | [tools-forced-trim-empties-archived-topic](tools-forced-trim-empties-archived-topic.md) | A forced trim deleted a kept topic's messages that the object store had |

@@ -25,7 +25,7 @@ final class PlanText {
                 "Plan " + id + ": go on from the best log that the running voters have.",
                 "It ends at position " + best.end() + ", at " + Instant.ofEpochMilli(best.wallMs()) + ".",
                 "If the missing logs went further, it gives up every message from position " + best.end()
-                        + " on, and every later change to groups, names, users and settings. Those positions are given out again.",
+                        + " on, and every later change to groups, names, users and settings. Positions go on after a hole, unless that log is from before release 0.7.",
                 "If the cluster ran on after that time, it may have deleted files that this log needs. The log then stops until you"
                         + " recover once more, which can cost what is older too:",
                 "  Messages that have been trimmed since are lost, unless the archive has them.",

@@ -221,7 +221,7 @@ public final class Admin {
 
     /**
      * Lets a cold start go on without the voters that it waits for, if a majority is running. If only the missing have
-     * the latest entries, <b>acknowledged messages are lost</b> and their positions are given out again.
+     * the latest entries, <b>acknowledged messages are lost</b>. The log goes on after a hole, so that their positions stay unused.
      */
     public CompletableFuture<Done> recover() {
         return consent(RecoverAt::new);

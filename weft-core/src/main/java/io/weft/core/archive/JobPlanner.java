@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.view.PromotionHoles;
 import static java.util.Objects.requireNonNull;
 
 import io.weft.core.archive.JobMessages.Assignment;
@@ -171,7 +172,7 @@ final class JobPlanner {
         surveyed |= task.kind() == Task.Kind.SURVEY;
         mayMend &= task.kind() != Task.Kind.FOLD;
         if (result instanceof Copied copied) {
-            cutter(task.track()).onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
+            cutter(task.track()).onCopied(PromotionHoles.in(archive.root.view()).messagesIn(task.from(), copied.to()), FileEntry.bytesOf(copied.files()));
         }
         loop.execute(this::plan);
     }

@@ -1,6 +1,7 @@
 package io.weft.core.archive;
 
 import io.weft.core.catalog.FirstRelief;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.catalog.Retention;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
@@ -54,7 +55,8 @@ final class RangeCutter {
 
     void onCopied(long copiedPositions, long bytes) {
         double fitting = (double) copiedPositions * rangeBytes(archive.hasWholeLog()) / Math.max(1, bytes);
-        positions = (long) Math.max(1, Math.min(fitting, (double) Math.max(positions, MOST_GROWTH * copiedPositions)));
+        double next = Math.min(fitting, (double) Math.max(positions, MOST_GROWTH * copiedPositions));
+        positions = copiedPositions == 0 ? positions : (long) Math.max(1, next);
         copiedNs = loop.nowNs();
     }
 
@@ -109,6 +111,11 @@ final class RangeCutter {
         roomCheckNs = loop.nowNs() + (isNear ? LONGEST_WAIT_NS : Archiver.TICK_NS);
     }
 
+    /** A hole has nothing to copy, so a range that reaches one takes it whole. */
+    private long endOfRange(long from) {
+        return PromotionHoles.in(archive.root.view()).after(from + Math.min(positions, Long.MAX_VALUE - from));
+    }
+
     /** A job counts the messages that it reads, so it must begin afresh after a hole in the whole log's files. It reads no gap. */
     private Optional<Task> range(long from, long wantedEnd) {
         long beforeGaps = archive.gaps.ranges().stream()
@@ -120,7 +127,7 @@ final class RangeCutter {
                 .filter(end -> end > from)
                 .reduce(beforeGaps, Math::min);
         return limit > from
-                ? Optional.of(new Task(track.kind(), track.series(), from, from + Math.min(positions, limit - from)))
+                ? Optional.of(new Task(track.kind(), track.series(), from, Math.min(limit, endOfRange(from))))
                 : Optional.empty();
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import java.util.Comparator;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,8 +30,12 @@ final class Refills {
         return due().findAny().isPresent();
     }
 
+    /** The plan keeps no file beyond the first that stays lost, so later ones are not worth waiting for. */
     Stream<Task> due() {
-        return wanted.stream().filter(task -> !done.contains(task) && failures.getOrDefault(task, 0) < MOST_FAILURES);
+        return wanted.stream()
+                .sorted(Comparator.comparingLong(Task::from))
+                .filter(task -> !done.contains(task))
+                .takeWhile(task -> failures.getOrDefault(task, 0) < MOST_FAILURES);
     }
 
     void onDone(Task task) {

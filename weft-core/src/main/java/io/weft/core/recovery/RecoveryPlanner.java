@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.view.PromotionHoles;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -322,7 +323,7 @@ final class RecoveryPlanner {
         if (first >= endPosition) {
             return;
         }
-        lostMessages += endPosition - first;
+        lostMessages += PromotionHoles.in(root.view).messagesIn(first, endPosition);
         int last = ranges.size() - 1;
         if (last >= 0 && ranges.get(last).end() == first) {
             ranges.set(last, new PositionRange(ranges.get(last).first(), endPosition));

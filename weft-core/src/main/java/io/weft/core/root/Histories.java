@@ -20,7 +20,7 @@ import java.util.Objects;
 
 /**
  * Begins the cluster's histories: one with the cluster, and one whenever the root's log has been recovered. It keeps true
- * that a recovered root serves nothing in the earlier history, and uses no identity or segment id of that again.
+ * that a recovered root serves nothing in the earlier history, and uses no identity, position or segment id of that again.
  *
  * <p>An accepted rollback begins an era too. The forgotten entries may have higher terms than any since, and a node that still has
  * them must lose to the new history.
@@ -41,6 +41,14 @@ final class Histories implements RootPart {
 
     /** An accepted rollback must pass the forgotten ids even if the clock has gone back, and a promotion those of the old primary. */
     private static final long UNKNOWN_SEGMENTS = 1L << 44;
+
+    /** More than the lost history can have given out, even with the holes of some promotions. */
+    private static final long LEAST_HOLE = 1L << 42;
+
+    /** A hole grows by so much with the time of day, so that one backup can be restored twice. The cycle bounds its epoch's size. */
+    private static final long POSITIONS_A_SECOND = 1L << 20;
+
+    private static final int HOLE_CYCLE_S = 1 << 24;
 
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
     @Tag(0x10DEF7CB)
@@ -177,6 +185,14 @@ final class Histories implements RootPart {
         Rollbacks.skipTo(machine, machine.view().nextSegment() + UNKNOWN_SEGMENTS);
     }
 
+    /** The last history may have gone on beyond this state. What it gave out there, positions and Kafka's offsets, is not given again. */
+    private void passUnknownPositions() {
+        if (machine.view().hasFormat(7)) {
+            long second = Objects.requireNonNull(machine.view().fact(Lineage.class)).number() % HOLE_CYCLE_S;
+            machine.addHole(machine.end() + LEAST_HOLE + second * POSITIONS_A_SECOND);
+        }
+    }
+
     private boolean isNew() {
         return machine.view().members().isEmpty();
     }
@@ -203,12 +219,14 @@ final class Histories implements RootPart {
             machine.wentBack(WayBack.OLD_LOG);
             branch(command.era, command.log);
             passUnknownSegments();
+            passUnknownPositions();
         } else if (known.era() < command.era) {
             if (!Objects.requireNonNull(Origin.of(machine.view())).isPending()) {
                 machine.wentBack(WayBack.OLD_LOG);
             }
             follow(known, history, command.era, command.log);
             members.endAll();
+            passUnknownPositions();
         }
         pending &= command.era < era;
         return new Done();

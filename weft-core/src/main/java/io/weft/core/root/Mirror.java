@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.history.Lineage;
 import io.weft.core.history.NotedEpoch;
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
@@ -153,7 +152,6 @@ public final class Mirror {
     public void branchAt(long position, long random) {
         histories.branch(random);
         histories.passUnknownSegments();
-        machine.change(ViewChange.FactSet.of(PromotionHoles.in(machine.view()).plus(machine.end(), position)));
         machine.addHole(position);
         machine.wentBack(WayBack.PROMOTION);
     }

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.view.PromotionHoles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Consensus;
@@ -239,6 +240,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     /** From a command: makes an epoch whose positions, up to this one, have no messages. */
     void addHole(long to) {
+        change(ViewChange.FactSet.of(PromotionHoles.in(view).plus(end, to)));
         beginEpoch();
         for (; end < to; grantedSlices++) {
             int messages = (int) Math.min(Integer.MAX_VALUE, to - end);
@@ -246,6 +248,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             end += messages;
         }
         finishEpoch();
+        parts.forEach(RootPart::onHole);
     }
 
     /** From a command: the log has reached so far on the primary. */

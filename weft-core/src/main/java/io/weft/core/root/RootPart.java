@@ -90,6 +90,9 @@ public interface RootPart {
      */
     void onWentBack(WayBack way);
 
+    /** From a command: the log ends with a hole, in which the last history may have given out positions and offsets. */
+    default void onHole() {}
+
     /** Runs after a restore, since the backups that the state knows of are the original's. */
     default void forgetBackups() {}
 

@@ -293,15 +293,17 @@ public final class TopicIndex implements RootPart {
         plan = IndexPlan.in(root.view());
     }
 
-    /** Offsets go on above all that the old primary can give. No record lies beyond the hole yet, so nothing is counted again. */
+    /** Offsets go on above all that the last history can give. No record lies beyond the hole yet, so nothing is counted again. */
     @Override
-    public void onWentBack(WayBack way) {
-        if (way == WayBack.PROMOTION) {
-            Numbering numbering = plan.numbering().withBaseAt(root.end());
-            noteRebased(numbering);
-            set(plan.withNumbering(numbering));
-        }
+    public void onHole() {
+        Numbering numbering = plan.numbering().withBaseAt(root.end());
+        noteRebased(numbering);
+        set(plan.withNumbering(numbering));
     }
+
+    /** A trim point is only wanted, and {@link #onHole} takes care of offsets. */
+    @Override
+    public void onWentBack(WayBack way) {}
 
     @Override
     public void lead(Leadership leadership) {

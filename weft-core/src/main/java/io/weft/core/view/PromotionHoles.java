@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
- * The view's fact about the positions that promotions have passed over. The epochs say the same, so it is only for counts,
+ * The view's fact about the positions that promotions, restores and recoveries of voters have passed over. The epochs say the same, so it is only for counts,
  * and for work that is planned by position before they are read.
  *
  * @param bounds the first position and the end of each of the latest holes, rising

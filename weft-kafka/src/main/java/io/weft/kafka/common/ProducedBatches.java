@@ -17,7 +17,7 @@ public final class ProducedBatches {
 
     private final IntSupplier epoch;
 
-    /** A recovery gives positions out again. */
+    /** A recovery may give positions up. */
     private record Key(long position, long publisher, int epoch) {}
 
     /** {@code epoch} gives the leader epoch. */

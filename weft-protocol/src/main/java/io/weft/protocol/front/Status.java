@@ -30,7 +30,7 @@ public record Status() implements Request<Status.Report> {
      * @param warnings up to 64
      * @param faultsChange null unless f is being changed. Meanwhile {@code faults} is the lower of the two
      * @param pairing null unless the cluster is a standby, or has one
-     * @param holes null unless promotions have passed over positions of the log
+     * @param holes null unless promotions, restores or recoveries have passed over positions of the log
      */
     public record Report(
             String clusterId,
@@ -124,7 +124,7 @@ public record Status() implements Request<Status.Report> {
         }
     }
 
-    /** How many positions of the log promotions have passed over, and the first position and the end of each hole. */
+    /** How many positions of the log lie in holes, and the first position and the end of each hole. */
     @Sized
     public record Holes(long positions, @Added List<Long> bounds) {}
 

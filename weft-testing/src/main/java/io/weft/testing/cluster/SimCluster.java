@@ -1,5 +1,6 @@
 package io.weft.testing.cluster;
 
+import io.weft.core.view.PromotionHoles;
 import io.micrometer.core.instrument.Meter;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
@@ -207,6 +208,13 @@ public final class SimCluster {
     /** The status as a root leader gives it. It runs until there is one. */
     public Status.Report status() {
         return awaitStatus("the root has a leader", report -> report.rootLeader() != 0);
+    }
+
+    /** What a position would be if no restore, recovery or promotion had left a hole in the log. */
+    public long withoutHoles(long position) {
+        Status.Holes holes = status().holes();
+        List<Long> bounds = holes == null ? List.of() : holes.bounds();
+        return new PromotionHoles(bounds.stream().mapToLong(Long::longValue).toArray()).messagesIn(0, position);
     }
 
     /** Asks the running nodes in turn, until one's status meets a condition. */

@@ -75,7 +75,7 @@ class HistoryTest {
         assertEnded(() -> cluster.await(idle.admin().trim(3)));
         assertEnded(() -> cluster.await(idle.groups().listAsync()));
         assertEnded(() -> cluster.await(idle.publisher().name("n").openAsync()));
-        assertThat(cluster.await(send(successor, "new4"))).isEqualTo(3);
+        assertThat(cluster.withoutHoles(cluster.await(send(successor, "new4")))).isEqualTo(3);
         assertThat(read(cluster.await(fresh.reader().openAsync()), 4)).containsExactly("new1", "new2", "new3", "new4");
     }
 
@@ -96,7 +96,7 @@ class HistoryTest {
         cluster.await(send(successor, "new1"));
 
         assertThatThrownBy(() -> cluster.await(send(old, "old2"))).hasCauseInstanceOf(OutcomeUnknownException.class);
-        assertThat(cluster.await(send(successor, "new2"))).isEqualTo(1);
+        assertThat(cluster.withoutHoles(cluster.await(send(successor, "new2")))).isEqualTo(1);
         assertThat(read(cluster.await(fresh.reader().openAsync()), 2)).containsExactly("new1", "new2");
     }
 

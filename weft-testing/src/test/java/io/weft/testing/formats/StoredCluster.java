@@ -181,7 +181,7 @@ public final class StoredCluster {
         for (int i = TRIMMED; i < MESSAGES + 3; i++) {
             Message message = read.get(i - TRIMMED);
             assertThat(new Object[] {
-                        message.position(), message.topic(), message.key(), message.value(), message.headers()
+                        i < MESSAGES ? message.position() : cluster.withoutHoles(message.position()), message.topic(), message.key(), message.value(), message.headers()
                     })
                     .isEqualTo(new Object[] {(long) i, topic(i), key(i), value(i), headers(i)});
         }

@@ -32,12 +32,13 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
 
         assertThat(consume(0)).isEqualTo(before);
         assertThat(offsetAt(LATEST_TIMESTAMP)).isEqualTo(10);
+        long holeEnd = cluster.status().end();
         log.publish("t", 5);
-        assertThat(consume(10)).extracting(Seen::offset).containsExactly(110L, 111L, 112L, 113L, 114L);
+        assertThat(consume(10)).extracting(seen -> cluster.withoutHoles(seen.offset())).containsExactly(110L, 111L, 112L, 113L, 114L);
         List<Seen> inLog = consume(0);
         log.trimAll();
         assertThat(consume(0)).isEqualTo(inLog);
-        assertThat(fetch(112).records()).startsWith(inLog.get(12));
+        assertThat(fetch(holeEnd + 2).records()).startsWith(inLog.get(12));
     }
 
     @Test

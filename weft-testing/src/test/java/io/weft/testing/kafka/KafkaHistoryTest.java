@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients that stay running while the cluster begins another history. */
 @Isolated
@@ -148,9 +147,6 @@ class KafkaHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/bare-kafka-offset-reads-another-history.md",
-            withExceptions = AssertionError.class)
     void aBareOffsetOfTheLostHistorySkipsNothing() throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout())) {
             Cli weft = Cli.at(cluster.nodes.servers());

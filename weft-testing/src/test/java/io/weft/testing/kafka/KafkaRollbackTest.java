@@ -37,7 +37,7 @@ class KafkaRollbackTest {
         log.weft.closeAsync();
         log.world.run(ofSeconds(15));
         new DamagedArchive(log).recover();
-        assertThat(log.cluster.status().end()).isEqualTo(10);
+        assertThat(log.cluster.withoutHoles(log.cluster.status().end())).isEqualTo(10);
 
         produce(1);
     }

@@ -87,7 +87,9 @@ class RecoveryCommandsTest {
                     Publisher resumed = after.publisher().name("counter").open()) {
                 assertThat(after.history()).isNotEqualTo(weft.history());
                 assertThat(resumed.orderedBefore()).isEqualTo(lines.size());
-                assertThat(resumed.publish("t", new byte[1]).join()).isEqualTo(lines.size());
+                long holeEnd = after.log().bounds().end();
+                assertThat(after.admin().status().join().messages()).isEqualTo(lines.size());
+                assertThat(resumed.publish("t", new byte[1]).join()).isEqualTo(holeEnd);
             }
         }
     }

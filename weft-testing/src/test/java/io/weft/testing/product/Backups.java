@@ -74,6 +74,7 @@ final class Backups {
         stage.mandate = run.mandate;
         stage.cluster.ids().forEach(node -> site.restore(run.folder, node));
         site.restartAll();
+        stage.ledger.addHole(end, stage.cluster.status().end());
     }
 
     /** They may refer to objects that are about to be lost, or to a cluster that is. */

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * removed, so checks wait until the ledger is {@linkplain #settle settled}.
  */
 final class Ledger {
-    /** The end of each hole that a promotion has made, by its first position. */
-    final Map<Long, Long> holes = new TreeMap<>();
+    /** The end of each hole that a promotion or a restore has made, by its first position. */
+    private final Map<Long, Long> holes = new TreeMap<>();
 
     final NavigableMap<Long, Sent> messages = new TreeMap<>();
     private final List<Removal> removals = new ArrayList<>();
@@ -40,6 +40,11 @@ final class Ledger {
 
     void add(Removal removal) {
         removals.add(removal);
+    }
+
+    void addHole(long first, long end) {
+        holes.replaceAll((earlier, last) -> last == first ? end : last);
+        holes.put(first, end);
     }
 
     void withdraw(Removal removal) {
@@ -75,6 +80,7 @@ final class Ledger {
     /** Goes back to a backup with this end, which was taken between two times. */
     void rollBack(long end, long earliestNs, long latestNs) {
         messages.tailMap(end).clear();
+        holes.keySet().removeIf(first -> first >= end);
         removals.removeIf(removal -> removal.atNs() > latestNs);
         removals.replaceAll(removal -> removal.atNs() >= earliestNs ? removal.inDoubt() : removal);
     }
@@ -126,7 +132,7 @@ final class Ledger {
         return byKey.getOrDefault(List.of(topic, key), List.of());
     }
 
-    /** The positions below an end that are in no promotion's hole. */
+    /** The positions below an end that are in no hole. */
     LongStream positionsBelow(long end) {
         return LongStream.iterate(
                 holes.getOrDefault(0L, 0L),

@@ -186,8 +186,7 @@ final class Standbys {
         standby.await(standby.client("promoter").admin().standby().promote());
         swap();
         long ceiling = stage.cluster.awaitHealthy().end();
-        stage.ledger.holes.replaceAll((first, last) -> last == end ? ceiling : last);
-        stage.ledger.holes.put(end, ceiling);
+        stage.ledger.addHole(end, ceiling);
     }
 
     private void swap() {

@@ -52,7 +52,7 @@ class AdoptionTest {
 
         bucket.putAll(missing);
         log.awaitArchive("it has its own files", archive -> !archive.adopting());
-        assertThat(site.backUp("second").end()).isEqualTo(101);
+        assertThat(cluster.withoutHoles(site.backUp("second").end())).isEqualTo(101);
         bucket.keySet().removeAll(missing.keySet());
         site.restartAll();
 
@@ -66,7 +66,7 @@ class AdoptionTest {
 
         new DamagedArchive(log).recover();
 
-        assertThat(site.backUp("second").end()).isEqualTo(101);
+        assertThat(cluster.withoutHoles(site.backUp("second").end())).isEqualTo(101);
     }
 
     /** Returns the objects that are missing. */

@@ -28,8 +28,9 @@ class ArchiveRecoveryTest {
         log.reconnect();
         assertThat(log.read("table")).isEqualTo(log.sent("table").subList(0, 200));
 
+        int sentBefore = log.sent("table").size();
         overwrite(log);
-        assertThat(log.read("table")).isEqualTo(log.sent("table").subList(200, 400));
+        assertThat(log.read("table")).isEqualTo(log.sent("table").subList(sentBefore, sentBefore + 200));
         assertThat(log.world.objectStore().files().keySet().containsAll(objects))
                 .as("the other history's files stay")
                 .isTrue();

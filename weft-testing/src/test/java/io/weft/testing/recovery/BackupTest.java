@@ -71,7 +71,7 @@ class BackupTest {
 
         Weft weft = cluster.client("after");
         cluster.await(weft.admin().changeSettings(Map.of("retention.time", "unlimited")));
-        assertThat(restored.end()).isEqualTo(taken.end()).isGreaterThan(acknowledged);
+        assertThat(cluster.withoutHoles(restored.end())).isEqualTo(taken.end()).isGreaterThan(acknowledged);
         SortedMap<Long, String> log = Ledger.read(cluster, weft.reader(), taken.end());
         assertThat(log).isNotEmpty().hasSize((int) (taken.end() - log.firstKey()));
         assertThat(log.firstKey()).isBetween(taken.start(), seed >= 2 ? taken.end() : 0);
@@ -88,7 +88,7 @@ class BackupTest {
                     cluster.await(weft.publisher().name(Ledger.name(i)).openAsync());
             assertThat(resumed.orderedBefore()).isGreaterThanOrEqualTo(counts[i]);
             ordered += resumed.orderedBefore();
-            assertThat(cluster.await(resumed.publish("later", new byte[1]))).isEqualTo(taken.end() + i);
+            assertThat(cluster.await(resumed.publish("later", new byte[1]))).isEqualTo(restored.end() + i);
         }
         assertThat(ordered).isEqualTo(taken.end());
         assertThat(cluster.await(weft.historyAsync()))

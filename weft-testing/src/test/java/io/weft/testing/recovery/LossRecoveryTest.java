@@ -316,7 +316,7 @@ class LossRecoveryTest {
         cluster.await(admin.recover());
 
         assertThat(best.end()).isGreaterThan(ledger.acknowledged.lastKey());
-        assertThat(cluster.status().end()).isEqualTo(best.end());
+        assertThat(cluster.withoutHoles(cluster.status().end())).isEqualTo(best.end());
     }
 
     @Test

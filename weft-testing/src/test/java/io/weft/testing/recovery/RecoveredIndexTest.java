@@ -148,7 +148,12 @@ class RecoveredIndexTest {
         site.restore("one", 1, 2, 3);
         site.restartAll();
 
-        assertThat(new IndexCheck(site.cluster).ask(TOPIC, lookups)).isEqualTo(given);
+        long holeEnd = site.cluster.status().end();
+        Answer after = new IndexCheck(site.cluster).ask(TOPIC, lookups);
+        assertThat(after).usingRecursiveComparison().ignoringFields("through", "numbering", "places").isEqualTo(given);
+        assertThat(after.numbering()).isEqualTo(given.numbering().withBaseAt(holeEnd));
+        assertThat(after.places())
+                .containsExactly(given.places().get(0), given.places().get(1), given.places().get(2).at(holeEnd, after.numbering()));
     }
 
     /** A feed of digests that has read ahead before a loss, and is pulled after the recovery. */

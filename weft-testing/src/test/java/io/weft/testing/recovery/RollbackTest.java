@@ -81,7 +81,7 @@ class RollbackTest {
         cluster.awaitHealthy();
         assertThat(site.history()).isNotEqualTo(history);
         SortedMap<Long, String> acknowledged = site.publish("again", 60);
-        assertThat(acknowledged.firstKey()).isEqualTo(30);
+        assertThat(cluster.withoutHoles(acknowledged.firstKey())).isEqualTo(30);
         assertThat(site.read()).hasSize(90).containsAllEntriesOf(acknowledged);
     }
 
@@ -164,6 +164,6 @@ class RollbackTest {
 
         List.of(3, WITNESS).forEach(cluster::start);
         cluster.awaitHealthy();
-        assertThat(site.publish("again", 1).firstKey()).isEqualTo(30);
+        assertThat(cluster.withoutHoles(site.publish("again", 1).firstKey())).isEqualTo(30);
     }
 }

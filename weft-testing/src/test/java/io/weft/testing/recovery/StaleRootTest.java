@@ -164,7 +164,7 @@ class StaleRootTest {
 
         RecoveryPlan plan = goBackAfter(90, allVoters);
 
-        assertThat(cluster.status().end()).isEqualTo(END);
+        assertThat(cluster.withoutHoles(cluster.status().end())).isEqualTo(END);
         assertThat(position("billing")).isEqualTo(16);
         assertThat(position("reader")).isEqualTo(END);
         assertThat(offset("kafka", "t/0")).isEqualTo(END);

@@ -306,7 +306,7 @@ class TwoTimelinesTest {
 
         assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
         if (accepted) {
-            assertThat(site.publish("again", 1).firstKey()).isEqualTo(30);
+            assertThat(cluster.withoutHoles(site.publish("again", 1).firstKey())).isEqualTo(30);
         } else {
             awaitStopped();
         }

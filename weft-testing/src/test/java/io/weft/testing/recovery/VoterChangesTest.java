@@ -42,7 +42,7 @@ class VoterChangesTest {
         }
         cluster.ids().forEach(cluster::start);
 
-        assertThat(cluster.awaitHealthy().end()).isEqualTo(end);
+        assertThat(cluster.withoutHoles(cluster.awaitHealthy().end())).isEqualTo(end);
     }
 
     @Test
@@ -60,7 +60,7 @@ class VoterChangesTest {
         assertThat(cluster.await(admin.status()).waitingFor()).contains("node 4 waits for root voters [3]");
         assertThat(cluster.await(admin.rootRemains()).end()).isEqualTo(end);
         cluster.await(admin.recover());
-        assertThat(cluster.status().end()).isEqualTo(end);
+        assertThat(cluster.withoutHoles(cluster.status().end())).isEqualTo(end);
     }
 
     @Test
