@@ -8,7 +8,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
-| [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` has emptied is still delivered to Weft's readers |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
 | [use-lag-of-compacted-topic-is-called-exact](use-lag-of-compacted-topic-is-called-exact.md) | A group's lag counts what compaction has dropped, and is called exact |
@@ -105,6 +104,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-flink-savepoint-refused-after-a-day](report-flink-savepoint-refused-after-a-day.md) | A Flink job that had ever crashed could not start from its savepoint after a day |
 | [report-flink-checkpoint-waits-for-its-own-memory](report-flink-checkpoint-waits-for-its-own-memory.md) | Flink's checkpoint waited for memory that only its own commit would free |
 | [kafka-closed-producers-use-up-transactions-memory](kafka-closed-producers-use-up-transactions-memory.md) | Finished jobs with transactional ids of their own locked new producers out |
+| [keep-purged-compacted-topic-still-delivered](keep-purged-compacted-topic-still-delivered.md) | A compacted topic that Kafka's `DeleteRecords` had emptied was still delivered to Weft's readers |
 | [bare-kafka-offset-reads-another-history](bare-kafka-offset-reads-another-history.md) | After a restore, a Kafka offset with no leader epoch skipped records of the new history |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | Creating topics on full disks stopped the root |
 | [tools-recovery-keeps-commits-of-forgotten-transactions](tools-recovery-keeps-commits-of-forgotten-transactions.md) | A recovery kept a group's commits of forgotten transactions |

@@ -82,7 +82,7 @@ final class Control {
         TopicIds ids = new TopicIds(topics, options.epochs());
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics, ids, options.history());
         topicRequests = new TopicRequests(topics, ids, options.shared());
-        records = new RecordDeletion(topics, weft.log());
+        records = new RecordDeletion(loop, topics, weft.log());
         configs = new ConfigRequests(topics, options.shared());
         coordinator = new KafkaCoordinator(
                 loop,

@@ -1,6 +1,5 @@
 package io.weft.core.archive;
 
-import io.weft.core.view.PromotionHoles;
 import static java.util.Objects.requireNonNull;
 
 import io.weft.core.archive.JobMessages.Assignment;
@@ -15,6 +14,7 @@ import io.weft.core.history.Rollback;
 import io.weft.core.root.Leadership;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
@@ -172,7 +172,10 @@ final class JobPlanner {
         surveyed |= task.kind() == Task.Kind.SURVEY;
         mayMend &= task.kind() != Task.Kind.FOLD;
         if (result instanceof Copied copied) {
-            cutter(task.track()).onCopied(PromotionHoles.in(archive.root.view()).messagesIn(task.from(), copied.to()), FileEntry.bytesOf(copied.files()));
+            cutter(task.track())
+                    .onCopied(
+                            PromotionHoles.in(archive.root.view()).messagesIn(task.from(), copied.to()),
+                            FileEntry.bytesOf(copied.files()));
         }
         loop.execute(this::plan);
     }

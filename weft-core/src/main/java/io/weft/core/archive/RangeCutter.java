@@ -1,9 +1,9 @@
 package io.weft.core.archive;
 
 import io.weft.core.catalog.FirstRelief;
-import io.weft.core.view.PromotionHoles;
 import io.weft.core.catalog.Retention;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.net.Loop;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.weft.core.archive;
 
-import java.util.Comparator;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.weft.core.recovery;
 
-import io.weft.core.view.PromotionHoles;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -31,6 +30,7 @@ import io.weft.core.topicindex.IndexSalvage;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;

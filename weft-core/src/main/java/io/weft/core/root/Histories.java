@@ -188,7 +188,8 @@ final class Histories implements RootPart {
     /** The last history may have gone on beyond this state. What it gave out there, positions and Kafka's offsets, is not given again. */
     private void passUnknownPositions() {
         if (machine.view().hasFormat(7)) {
-            long second = Objects.requireNonNull(machine.view().fact(Lineage.class)).number() % HOLE_CYCLE_S;
+            long second =
+                    Objects.requireNonNull(machine.view().fact(Lineage.class)).number() % HOLE_CYCLE_S;
             machine.addHole(machine.end() + LEAST_HOLE + second * POSITIONS_A_SECOND);
         }
     }

@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.view.PromotionHoles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Consensus;
@@ -10,6 +9,7 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Partner;
+import io.weft.core.view.PromotionHoles;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;

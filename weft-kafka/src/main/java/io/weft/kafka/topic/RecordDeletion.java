@@ -1,9 +1,14 @@
 package io.weft.kafka.topic;
 
 import static io.weft.kafka.topic.Changes.check;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.weft.client.Log;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -15,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -26,8 +33,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
 
-/** Takes {@code DeleteRecords}, on the control loop. The index turns each offset into a position, and the root makes that a floor. */
+/**
+ * Takes {@code DeleteRecords}, on the control loop. The index turns each offset into a position, and the root makes that a floor.
+ * A deletion succeeds only once that {@linkplain Topic.Reach reaches} Weft's readers too.
+ */
 public final class RecordDeletion {
+    private final Loop loop;
     private final TopicTable table;
     private final Log log;
 
@@ -46,7 +57,8 @@ public final class RecordDeletion {
         }
     }
 
-    public RecordDeletion(TopicTable table, Log log) {
+    public RecordDeletion(Loop loop, TopicTable table, Log log) {
+        this.loop = loop;
         this.table = table;
         this.log = log;
     }
@@ -54,6 +66,9 @@ public final class RecordDeletion {
     public CompletableFuture<DeleteRecordsResponseData> delete(Caller caller, DeleteRecordsRequestData request) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
         List<Cuts> all = new ArrayList<>();
+        // The rest of the client's patience is for the answer.
+        long deadlineNs =
+                loop.nowNs() + Math.min(Times.CLIENT_TIMEOUT_NS, MILLISECONDS.toNanos(request.timeoutMs())) / 10 * 9;
         return table.refresh()
                 .thenCompose(fresh -> {
                     request.topics().forEach(topic -> admit(caller, topic, response, all));
@@ -66,12 +81,53 @@ public final class RecordDeletion {
                 })
                 .thenCompose(answers -> raiseFloors(caller, all, answers))
                 .thenCompose(done -> ask(all, cut -> List.of(Lookup.start(cut.partition))))
-                .thenApply(answers -> {
-                    for (int i = 0; i < all.size(); i++) {
-                        tellEarliest(all.get(i).cuts, answers.get(i).places());
-                    }
-                    return response;
-                });
+                .thenCompose(answers -> (request.timeoutMs() > 0
+                                ? awaitReaders(caller, all, answers, deadlineNs)
+                                : completedFuture(null))
+                        .thenApply(reached -> {
+                            for (int i = 0; i < all.size(); i++) {
+                                tellEarliest(all.get(i).cuts, answers.get(i).places());
+                            }
+                            return response;
+                        }));
+    }
+
+    /** {@code starts} has each cut's partition's start. Those cuts fail whose records Weft's readers still get at the deadline. */
+    private CompletableFuture<Void> awaitReaders(Caller caller, List<Cuts> all, List<Answer> starts, long deadlineNs) {
+        CompletableFuture<Void> fresh = starts.isEmpty()
+                ? completedFuture(null)
+                : table.await(
+                        starts.stream().mapToLong(Answer::topicVersion).max().orElseThrow());
+        return fresh.thenCompose(done -> {
+            List<Cut> shown = IntStream.range(0, all.size())
+                    .boxed()
+                    .flatMap(i -> stillShown(all.get(i), starts.get(i).places()))
+                    .toList();
+            if (!shown.isEmpty()
+                    && loop.nowNs() - deadlineNs < 0
+                    && caller.isAwaited().getAsBoolean()) {
+                return Futures.after(loop, Times.TICK_NS)
+                        .thenCompose(later -> awaitReaders(caller, all, starts, deadlineNs));
+            }
+            shown.forEach(cut -> cut.result.setErrorCode(Errors.REQUEST_TIMED_OUT.code()));
+            return completedFuture(null);
+        });
+    }
+
+    private Stream<Cut> stillShown(Cuts asked, List<Place> starts) {
+        Topic topic = table.topic(asked.topic.name());
+        if (topic == null || topic.reach() == null) {
+            return Stream.empty();
+        }
+        Topic forReaders = topic.forReaders();
+        return IntStream.range(0, starts.size())
+                .filter(i -> {
+                    int partition = asked.cuts.get(i).partition;
+                    return forReaders.floor(partition)
+                            < Math.min(topic.floor(partition), starts.get(i).lastEnd());
+                })
+                .mapToObj(asked.cuts::get)
+                .filter(cut -> !cut.hasFailed());
     }
 
     private void admit(Caller caller, DeleteRecordsTopic asked, DeleteRecordsResponseData response, List<Cuts> all) {
@@ -141,7 +197,11 @@ public final class RecordDeletion {
             if (cut.offset > end.offset()) {
                 cut.result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
             } else if (cut.offset < 0 || (hasFiles && answer.numbersFiles()) || cut.offset >= start.offsetAfterLast()) {
-                floors[cut.partition] = (cut.offset < 0 ? end : places.get(3 * i + 2)).lastEnd();
+                long last = (cut.offset < 0 ? end : places.get(3 * i + 2)).lastEnd();
+                // Even floors need no cleaning to reach Weft's readers, so an emptied partition's goes as far as it
+                // can.
+                boolean evensOut = topic.topic.settings().compact() && floors.length > 1 && last == end.lastEnd();
+                floors[cut.partition] = evensOut ? end.position() : last;
             } else if (hasFiles && cut.offset > 0 && start.lastEnd() > topic.topic.floor(cut.partition)) {
                 cut.result.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
             }

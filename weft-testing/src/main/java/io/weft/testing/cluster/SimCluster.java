@@ -1,12 +1,12 @@
 package io.weft.testing.cluster;
 
-import io.weft.core.view.PromotionHoles;
 import io.micrometer.core.instrument.Meter;
 import io.weft.client.Internals;
 import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Root;
+import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

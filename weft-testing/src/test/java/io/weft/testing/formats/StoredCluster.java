@@ -92,7 +92,7 @@ public final class StoredCluster {
     private static void publish(SimCluster cluster, List<Publisher> publishers, int from, int end) {
         for (int i = from; i < end; i++) {
             long position = cluster.await(publishers.get(i % 3).publish(topic(i), key(i), value(i), headers(i)));
-            assertThat(position).isEqualTo(i);
+            assertThat(i < MESSAGES ? position : cluster.withoutHoles(position)).isEqualTo(i);
         }
     }
 
@@ -181,7 +181,11 @@ public final class StoredCluster {
         for (int i = TRIMMED; i < MESSAGES + 3; i++) {
             Message message = read.get(i - TRIMMED);
             assertThat(new Object[] {
-                        i < MESSAGES ? message.position() : cluster.withoutHoles(message.position()), message.topic(), message.key(), message.value(), message.headers()
+                        i < MESSAGES ? message.position() : cluster.withoutHoles(message.position()),
+                        message.topic(),
+                        message.key(),
+                        message.value(),
+                        message.headers()
                     })
                     .isEqualTo(new Object[] {(long) i, topic(i), key(i), value(i), headers(i)});
         }

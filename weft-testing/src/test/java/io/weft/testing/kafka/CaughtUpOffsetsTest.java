@@ -34,7 +34,9 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         assertThat(offsetAt(LATEST_TIMESTAMP)).isEqualTo(10);
         long holeEnd = cluster.status().end();
         log.publish("t", 5);
-        assertThat(consume(10)).extracting(seen -> cluster.withoutHoles(seen.offset())).containsExactly(110L, 111L, 112L, 113L, 114L);
+        assertThat(consume(10))
+                .extracting(seen -> cluster.withoutHoles(seen.offset()))
+                .containsExactly(110L, 111L, 112L, 113L, 114L);
         List<Seen> inLog = consume(0);
         log.trimAll();
         assertThat(consume(0)).isEqualTo(inLog);

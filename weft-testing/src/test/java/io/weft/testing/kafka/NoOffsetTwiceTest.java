@@ -3,11 +3,12 @@ package io.weft.testing.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.recovery.DamagedArchive;
 import io.weft.testing.recovery.Site;
 import io.weft.testing.sim.SimDisk;
 import java.util.List;
@@ -61,7 +62,9 @@ class NoOffsetTwiceTest {
         VOTERS.forEach(node -> log.cluster.machine(node).disk().restore(old.get(node - 1)));
         List.of(4, 5).forEach(node -> log.cluster.set(node, "accept.root.loss", "true"));
         log.cluster.ids().forEach(log.cluster::start);
-        log.cluster.awaitStatus("it goes on after a hole", report -> report.ready() && report.holes() != null);
+        log.weft.closeAsync();
+        log.world.run(ofSeconds(15));
+        new DamagedArchive(log).recover();
 
         assertNothingIsSkipped(offset, offset);
     }

@@ -7,11 +7,14 @@ import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code DeleteRecords} hides the records below its offset, and no others. */
 class RecordDeletionTest {
@@ -30,23 +33,69 @@ class RecordDeletionTest {
         assertThat(log.read("t")).extracting(Sent::position).containsAll(archived.subList(5, 100));
     }
 
+    /** A client sends each listener its own partitions. The last partition has never had a record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyingACompactedTopicDoesNotWaitForItsLag(boolean isOneCall) {
+        KeptLog log = tableWithARecordInEach("86400000", 4);
+        SimFetching listener = new SimFetching(log.cluster, 1);
+
+        List<DeleteRecordsPartitionResult> results = (isOneCall
+                        ? Stream.of(IntStream.range(0, 4))
+                        : IntStream.range(0, 4).mapToObj(IntStream::of))
+                .map(partitions -> listener.deleteRecords("t", partitions, -1, 30_000)).toList().stream()
+                        .flatMap(call -> log.cluster.await(call).stream())
+                        .toList();
+
+        assertThat(results)
+                .extracting(DeleteRecordsPartitionResult::lowWatermark)
+                .containsExactly(1L, 1L, 1L, 0L);
+        assertThat(log.read("t")).isEmpty();
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/keep-purged-compacted-topic-still-delivered.md",
-            withExceptions = AssertionError.class)
-    void emptyingACompactedTopicDoesNotWaitForItsLag() {
+    void aDeletionInOnePartitionOfACompactedTopicHoldsForWeftsReadersWhenItReturns() {
+        KeptLog log = tableWithARecordInEach("0", 3);
+
+        assertThat(deleteLastPartition(log)).isEqualTo(Errors.NONE);
+
+        assertThat(log.read("t")).isEqualTo(log.sent("t").subList(0, 2));
+    }
+
+    @Test
+    void itFailsWhileTheLagHoldsThatUp() {
+        KeptLog log = tableWithARecordInEach("86400000", 3);
+
+        assertThat(deleteLastPartition(log)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(deleteLastPartition(log)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+        log.set("t", Map.of("kafka.min.compaction.lag.ms", "0"));
+        assertThat(deleteLastPartition(log)).isEqualTo(Errors.NONE);
+        assertThat(log.read("t")).isEqualTo(log.sent("t").subList(0, 2));
+    }
+
+    /** Of its first three partitions. */
+    private static KeptLog tableWithARecordInEach(String lagMs, int partitions) {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
-        log.create("t", Map.of("compact", "true", "retention.time", "7d", "kafka.min.compaction.lag.ms", "86400000"));
+        log.cluster.await(log.weft
+                .admin()
+                .topics()
+                .create(
+                        "t",
+                        partitions,
+                        Map.of("compact", "true", "retention.time", "7d", "kafka.min.compaction.lag.ms", lagMs)));
         for (int partition = 0; partition < 3; partition++) {
-            log.send("t", KeptLog.keyOf(partition, 3), 10);
+            log.send("t", KeptLog.keyOf(partition, partitions), 10);
             log.world.run(ofSeconds(1));
         }
+        return log;
+    }
 
-        assertThat(log.cluster.await(new SimFetching(log.cluster, 1).deleteAllRecords("t", 3)))
-                .containsExactly(1L, 1L, 1L);
-        log.world.run(ofSeconds(45));
-
-        assertThat(log.read("t")).isEmpty();
+    private static Errors deleteLastPartition(KeptLog log) {
+        return Errors.forCode(log.cluster
+                .await(new SimFetching(log.cluster, 1).deleteRecords("t", IntStream.of(2), 1, 30_000))
+                .get(0)
+                .errorCode());
     }
 
     @ParameterizedTest

@@ -51,6 +51,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -183,38 +184,27 @@ public final class SimFetching {
 
     /** Gives the low watermark. */
     public CompletableFuture<Long> deleteRecords(TopicPartition partition, long below) {
-        DeleteRecordsRequestData request = new DeleteRecordsRequestData()
-                .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
-                        .setName(partition.topic())
-                        .setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition()
-                                .setPartitionIndex(partition.partition())
-                                .setOffset(below)))));
-        return Futures.on(
-                        context.loop(),
-                        () -> new RecordDeletion(context.topics(), context.log()).delete(Caller.SELF, request))
-                .thenApply(response -> response.topics()
-                        .find(partition.topic())
-                        .partitions()
-                        .find(partition.partition())
-                        .lowWatermark());
+        return deleteRecords(partition.topic(), IntStream.of(partition.partition()), below, 0)
+                .thenApply(results -> results.get(0).lowWatermark());
     }
 
-    /** Deletes to the end of each partition in one call, and gives their low watermarks. */
-    CompletableFuture<List<Long>> deleteAllRecords(String topic, int partitions) {
+    /** One call for some partitions. With no timeout it does not wait for Weft's readers. */
+    CompletableFuture<List<DeleteRecordsPartitionResult>> deleteRecords(
+            String topic, IntStream partitions, long below, int timeoutMs) {
         DeleteRecordsRequestData request = new DeleteRecordsRequestData()
+                .setTimeoutMs(timeoutMs)
                 .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
                         .setName(topic)
-                        .setPartitions(IntStream.range(0, partitions)
+                        .setPartitions(partitions
                                 .mapToObj(index -> new DeleteRecordsRequestData.DeleteRecordsPartition()
                                         .setPartitionIndex(index)
-                                        .setOffset(-1))
+                                        .setOffset(below))
                                 .toList())));
         return Futures.on(
                         context.loop(),
-                        () -> new RecordDeletion(context.topics(), context.log()).delete(Caller.SELF, request))
-                .thenApply(response -> response.topics().find(topic).partitions().stream()
-                        .map(result -> result.lowWatermark())
-                        .toList());
+                        () -> new RecordDeletion(context.loop(), context.topics(), context.log())
+                                .delete(Caller.SELF, request))
+                .thenApply(response -> List.copyOf(response.topics().find(topic).partitions()));
     }
 
     /** The offset up to which this history shares the records of one that it left at a position. */

@@ -150,10 +150,16 @@ class RecoveredIndexTest {
 
         long holeEnd = site.cluster.status().end();
         Answer after = new IndexCheck(site.cluster).ask(TOPIC, lookups);
-        assertThat(after).usingRecursiveComparison().ignoringFields("through", "numbering", "places").isEqualTo(given);
+        assertThat(after)
+                .usingRecursiveComparison()
+                .ignoringFields("through", "numbering", "places")
+                .isEqualTo(given);
         assertThat(after.numbering()).isEqualTo(given.numbering().withBaseAt(holeEnd));
         assertThat(after.places())
-                .containsExactly(given.places().get(0), given.places().get(1), given.places().get(2).at(holeEnd, after.numbering()));
+                .containsExactly(
+                        given.places().get(0),
+                        given.places().get(1),
+                        given.places().get(2).at(holeEnd, after.numbering()));
     }
 
     /** A feed of digests that has read ahead before a loss, and is pulled after the recovery. */

@@ -306,7 +306,8 @@ class TwoTimelinesTest {
 
         assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
         if (accepted) {
-            assertThat(cluster.withoutHoles(site.publish("again", 1).firstKey())).isEqualTo(30);
+            assertThat(cluster.withoutHoles(site.publish("again", 1).firstKey()))
+                    .isEqualTo(30);
         } else {
             awaitStopped();
         }
