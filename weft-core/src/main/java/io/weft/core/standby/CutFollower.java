@@ -37,21 +37,21 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a root's leader does towards a primary, one round after another. It asks for a cut, has the brokers copy what that refers to,
- * and loads it. After any failure it asks for a later cut, and what has been copied stays. A promoted one tells its old primary.
+ * What a root's leader does towards a primary. It asks for one cut after another, and hands them to a {@link CutLoader}, so the link is busy
+ * while a cut's last bytes spread. A promoted one tells its old primary.
  */
 final class CutFollower {
     private static final Logger LOG = LoggerFactory.getLogger(CutFollower.class);
 
-    private static final String LACKS_COPIES = "some of the standby's segments have no copy on its running brokers."
-            + " It fetches them again, unless a broker that is down has them: start or remove that";
+    /** While it is far behind, so many cuts span that time. So it loads them at an even pace, and holds few. */
+    private static final int CUTS_IN_THE_LAG = 4;
 
     final PromotionProbe probe;
     private final Pair pair;
@@ -59,7 +59,7 @@ final class CutFollower {
     private final Loop loop;
     private final List<String> configured;
     private final Settings settings;
-    private final RoomMaker room;
+    private final CutLoader loader;
     private final SegmentCopier copier;
     private final PartnerLink link;
     private final PartnerLink partnerOnly;
@@ -71,7 +71,14 @@ final class CutFollower {
 
     private long handOverUntilNs;
     private long nextWarningNs;
+    private long askedNs;
+    private long retryNs;
+    private long failedLoads;
     private boolean isClose;
+
+    /** Such a problem ends with a load, and any other with an answer. */
+    private boolean isProblemOfLoad;
+
     private String problem = "";
 
     CutFollower(Settings settings, Pair pair, Leadership leadership) {
@@ -80,13 +87,14 @@ final class CutFollower {
         this.loop = leadership.loop();
         this.configured = settings.get(ClusterSettings.FOLLOW);
         this.settings = settings;
-        this.room = new RoomMaker(pair, leadership);
         this.copier = new SegmentCopier(pair, leadership);
+        this.loader = new CutLoader(pair, leadership, copier, this::onLoaded);
         this.link = new PartnerLink(pair, leadership, configured);
         this.partnerOnly = new PartnerLink(pair, leadership, List.of());
         this.probe = new PromotionProbe(pair, leadership, link);
         this.handOverUntilNs = loop.nowNs();
         this.nextWarningNs = loop.nowNs();
+        this.retryNs = loop.nowNs();
     }
 
     void start() {
@@ -114,7 +122,7 @@ final class CutFollower {
 
     private String problem() {
         return problem.isEmpty() && pair.partner().role() == Role.STANDBY && !pair.segments.hasCopyOfEach()
-                ? LACKS_COPIES
+                ? CutLoader.LACKS_COPIES
                 : problem;
     }
 
@@ -136,26 +144,58 @@ final class CutFollower {
             partnerOnly.disconnect();
             return;
         }
-        long beganNs = loop.nowNs();
+        if (!isDue()) {
+            loop.schedule(Times.FAST_TICK_NS, this::nextRound);
+            return;
+        }
+        askedNs = loop.nowNs();
         Steps.await(
                 loop,
                 isNew ? begin() : role.follows() ? follow() : tellOfPromotion(),
                 done -> {
-                    problem = "";
-                    isClose = loop.nowNs() - beganNs < Times.RELAYED_CALL_NS;
-                    loop.schedule(Math.max(0, beganNs + Times.POLL_NS - loop.nowNs()), this::nextRound);
+                    problem = isProblemOfLoad ? problem : "";
+                    loop.schedule(Math.max(0, askedNs + Times.POLL_NS - loop.nowNs()), this::nextRound);
                 },
-                this::onFailure);
+                failure -> {
+                    onFailure(failure, false);
+                    loop.schedule(retryNs - loop.nowNs(), this::nextRound);
+                });
     }
 
-    private void onFailure(Failure failure) {
+    private boolean isDue() {
+        Cut newest = loader.newest();
+        if (loop.nowNs() - retryNs < 0) {
+            return false;
+        } else if (newest == null) {
+            return true;
+        } else if (newest.isLast() || pair.segments.hasLost() || loader.size() >= CutSource.MOST_UNLOADED) {
+            return false;
+        }
+        long lagNs = Math.max(loader.waitedNs(), TimeUnit.MILLISECONDS.toNanos(behindMs()));
+        return loader.size() == 1 || loop.nowNs() - askedNs >= lagNs / CUTS_IN_THE_LAG;
+    }
+
+    private void onLoaded(CutLoader.Pending ended, @Nullable Failure failure) {
+        if (failure != null) {
+            failedLoads++;
+            onFailure(failure, true);
+            return;
+        }
+        problem = isProblemOfLoad ? "" : problem;
+        isClose = problem.isEmpty() && loop.nowNs() - ended.askedNs() < Times.RELAYED_CALL_NS;
+        wantedEnd = ended.cut().wantedEnd();
+        probe.onCut();
+    }
+
+    private void onFailure(Failure failure, boolean isOfLoad) {
         isClose = false;
         problem = failure.message();
+        isProblemOfLoad = isOfLoad;
         if (leadership.isActive() && loop.nowNs() - nextWarningNs >= 0) {
             nextWarningNs = loop.nowNs() + Times.WARNING_PAUSE_NS;
             LOG.warn("The work with the other cluster of the pair has failed, and will be tried again: {}", problem);
         }
-        loop.schedule(failure.isPassing() ? Times.SHORT_RETRY_NS : Times.SLOW_TICK_NS, this::nextRound);
+        retryNs = loop.nowNs() + (failure.isPassing() ? Times.SHORT_RETRY_NS : Times.SLOW_TICK_NS);
     }
 
     private CompletableFuture<Done> begin() {
@@ -170,20 +210,6 @@ final class CutFollower {
                         lineage, pair.mirror.era(), loop.random().nextLong(1, Long.MAX_VALUE), configured)));
     }
 
-    /** It fails until this cluster has been raised to the primary's format, or the primary to this one's. */
-    private void requireFormat(int primarys) {
-        pair.mirror.format().allow(primarys);
-        int own = pair.root.view().format();
-        if (Math.max(primarys, PairFormat.FIRST) != own) {
-            throw unavailable("the clusters have different formats, until every node of the "
-                    + (primarys > own ? "standby" : "primary") + " is up and runs the other's release");
-        }
-    }
-
-    private static Steps.Stopped unavailable(String why) {
-        return new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, why));
-    }
-
     /** Any other cluster agrees too, and does nothing. So the news goes to every address, but only the partner's can confirm it. */
     private CompletableFuture<Done> tellOfPromotion() {
         long id = pair.counterpart().id();
@@ -196,61 +222,47 @@ final class CutFollower {
         Partner self = pair.self();
         long askedMs = loop.wallMs();
         long window = Windows.in(pair.root.view(), settings);
-        Cut.Mark loaded = pair.loaded().mark();
+        Cut newest = loader.newest();
+        Cut.Mark base = newest == null ? pair.loaded().mark() : newest.mark();
+        long failedBefore = failedLoads;
+        boolean isReady = isClose && loader.waitedNs() < Times.RELAYED_CALL_NS && pair.segments.hasCopyOfEach();
         AskCut ask = new AskCut(
                 self,
                 pair.history(),
-                pair.segments.hasLost() ? loaded.withoutTicket() : loaded,
-                pair.root.nextEpoch(),
+                pair.segments.hasLost() ? base.withoutTicket() : base,
+                newest == null ? pair.root.nextEpoch() : newest.counters().nextEpoch(),
                 window,
                 behindMs(),
-                isClose && loop.nowNs() - handOverUntilNs < 0 && pair.segments.hasCopyOfEach(),
-                copier.takeRebuilt(),
+                isReady && loop.nowNs() - handOverUntilNs < 0,
+                copier.orders.takeRebuilt(),
                 pair.mirror.format().known(),
                 self.role() == Role.STANDBY ? Math.max(pair.root.end() + window, wantedEnd) : 0,
                 problem());
         return link.ask(ask)
                 .exceptionallyCompose(thrown -> onRefused(ask, thrown))
                 .thenCompose(this::readRest)
-                .thenCompose(cut -> {
+                .thenApply(cut -> {
                     reportedEnd = cut.counters().end();
-                    requireFormat(cut.counters().format());
-                    return room.dropStrays(goneIn(cut))
-                            .thenCompose(dropped -> copy(cut))
-                            .thenCompose(copied -> load(cut, window, askedMs));
+                    if (failedLoads == failedBefore) {
+                        loader.add(new CutLoader.Pending(cut, window, askedMs, askedNs));
+                    }
+                    return new Done();
                 });
-    }
-
-    private CompletableFuture<Void> copy(Cut cut) {
-        CompletableFuture<Void> copied = copier.copy(cut);
-        fetchAhead(copied, loop.nowNs());
-        return copied.exceptionallyCompose(thrown -> copier.wasFull()
-                ? room.free(goneIn(cut), cut.counters().start(), copier.bytesLeft())
-                        .thenCompose(freed -> CompletableFuture.failedFuture(thrown))
-                : CompletableFuture.failedFuture(thrown));
-    }
-
-    /** Keeps the link busy while a cut's last bytes spread in the standby, so that the next cut finds most of its own there. */
-    private void fetchAhead(CompletableFuture<?> copied, long sinceNs) {
-        loop.schedule(Times.TICK_NS, () -> {
-            if (!copied.isDone() && leadership.isActive() && loop.nowNs() - sinceNs < Times.RELAYED_CALL_NS) {
-                link.ask(new AskGrowth(pair.partner().id())).thenAccept(growth -> {
-                    copier.copyAhead(growth);
-                    fetchAhead(copied, sinceNs);
-                });
-            }
-        });
     }
 
     private CompletableFuture<CutPage> onRefused(AskCut ask, Throwable thrown) {
         Failure failure = Steps.cause(thrown);
         CompletableFuture<CutPage> failed = CompletableFuture.failedFuture(thrown);
         problem = failure.message();
+        isProblemOfLoad = false;
         if (ask.handOver() && failure.code() == Failure.Code.INVALID) {
             handOverRefusal = failure;
         }
-        return failure.code() == Failure.Code.NOT_FOUND
-                ? leadership.commit(new EndPair(ask.standby().id())).thenCompose(done -> failed)
+        if (failure.code() == Failure.Code.NOT_FOUND) {
+            return leadership.commit(new EndPair(ask.standby().id())).thenCompose(done -> failed);
+        }
+        return loader.size() > 0
+                ? failed
                 : copier.repairUnclosed().handle((done, unrepaired) -> done).thenCompose(tried -> failed);
     }
 
@@ -264,39 +276,5 @@ final class CutFollower {
                                         .thenApply(page ->
                                                 bytes.writeBytes(page.bytes()).writerIndex() < first.totalBytes()))
                 .thenApply(done -> Wire.read(bytes, Cut.class));
-    }
-
-    /** The segments that the primary no longer had at a cut. */
-    private long[] goneIn(Cut cut) {
-        LongSet listed = LongOpenHashSet.toSet(
-                cut.rows().stream().mapToLong(row -> row.segment().id()));
-        return LongStream.concat(
-                        cut.base() == 0 ? pair.segments.closedIds() : Arrays.stream(cut.gone()),
-                        pair.root.view().unclosedSegments().keySet().stream().mapToLong(id -> id))
-                .filter(id -> !listed.contains(id))
-                .toArray();
-    }
-
-    private CompletableFuture<Done> load(Cut cut, long window, long askedMs) {
-        long[] gone = goneIn(cut);
-        if (cut.isLast() && !pair.segments.hasCopyOfEachBut(gone)) {
-            throw unavailable(LACKS_COPIES);
-        }
-        List<Row> differing = cut.rows().stream().filter(pair.segments::differs).toList();
-        byte[] bytes = Wire.toBytes(
-                Cut.class, cut.toLoad(differing, gone, pair.segments.differing(cut.rows(), cut.tallies())));
-        List<Integer> offsets = Stream.iterate(
-                        0, offset -> offset < bytes.length, offset -> offset + CutSource.PAGE_BYTES)
-                .toList();
-        return Steps.forEach(loop, offsets, offset -> {
-                    byte[] piece =
-                            Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + CutSource.PAGE_BYTES));
-                    return leadership.commit(new LoadCut(offset, bytes.length, piece, window, askedMs));
-                })
-                .thenApply(loaded -> {
-                    wantedEnd = cut.wantedEnd();
-                    probe.onCut();
-                    return new Done();
-                });
     }
 }

@@ -33,6 +33,7 @@ final class CutMessages {
      * has been detached.
      *
      * @param standby its fact, with its own addresses
+     * @param loaded the cut that the next is to go on from. The standby may have yet to load it
      * @param handOver whether the primary is to stop ordering first
      * @param toClose segments that the standby has to copy whole whenever they grow
      * @param format the newest that all its members know
@@ -74,7 +75,7 @@ final class CutMessages {
     @Sized
     record CutPage(long ticket, int totalBytes, byte[] bytes) {}
 
-    /** Asks how far the unclosed segments have grown, while a cut is still being copied. */
+    /** A standby of release 0.6 asks how far the unclosed segments have grown, while a cut is still being copied. */
     @Tag(0x57DB0024)
     record AskGrowth(long pair) implements OfPartner<Growth> {}
 

@@ -56,10 +56,13 @@ import java.util.stream.Stream;
  * Takes a primary's cuts, on its root's leader. Nothing here is replicated, and nothing is kept on a disk for the standby: if a segment
  * has gone before it was copied, the standby asks for a later cut.
  *
- * <p>It remembers what has changed since the last two cuts, so a standby that has one of those gets only that.
+ * <p>It remembers what has changed since each of the last few cuts, so a standby that has one of those gets only that.
  */
 final class CutSource {
     static final int PAGE_BYTES = 1 << 20;
+
+    /** A standby asks for no more cuts while it has yet to load so many. */
+    static final int MOST_UNLOADED = 8;
 
     /** Beyond so many changed segments it forgets a cut, and the next one lists everything. */
     private static final int MOST_CHANGES = 1 << 16;
@@ -70,7 +73,10 @@ final class CutSource {
     private final Pair pair;
     private final RootState root;
     private final Loop loop;
-    private final Map<Long, Taken> taken = new LinkedHashMap<>();
+
+    /** By ticket, the one that was longest not asked for first. */
+    private final Map<Long, Taken> taken = new LinkedHashMap<>(16, 0.75f, true);
+
     private final Map<Object, Mirror.SavedPart> savedParts = new HashMap<>();
     private long latestTicket;
     private byte[] latest = {};
@@ -398,7 +404,10 @@ final class CutSource {
                                 .toArray(),
                         Cut.Broker.allOf(rows, root.view()),
                         pair.segments.talliesOf(rows)));
-        taken.keySet().retainAll(Set.of(ask.loaded().ticket()));
+        if (base == null) {
+            taken.clear();
+        }
+        taken.keySet().removeAll(taken.keySet().stream().limit(Math.max(0, taken.size() - MOST_UNLOADED)).collect(Collectors.toSet()));
         taken.put(
                 latestTicket,
                 new Taken(

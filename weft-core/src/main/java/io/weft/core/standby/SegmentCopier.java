@@ -1,369 +1,367 @@
 package io.weft.core.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.MirroredSegments;
 import io.weft.core.catalog.MirroredSegments.Arrival;
 import io.weft.core.catalog.MirroredSegments.Row;
+import io.weft.core.catalog.Tally;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Steps;
-import io.weft.core.membership.BrokerRoom;
 import io.weft.core.repair.Thinner;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
-import io.weft.core.segment.StoreMessages;
+import io.weft.core.standby.CopyOrders.Way;
 import io.weft.core.standby.PairCommands.ExpectSegments;
 import io.weft.core.standby.PairCommands.SegmentsArrived;
 import io.weft.core.view.Member;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
-import io.weft.protocol.net.Sessions;
-import io.weft.protocol.record.Records;
-import io.weft.protocol.time.Times;
+import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has a standby's brokers copy the segments of a cut. For each, one broker fetches the new bytes from the primary and the others fetch
- * from that one, so a byte crosses once. The newest go first, since the primary may trim the oldest meanwhile.
+ * Decides which of a standby's brokers copy which segments, and when. Whenever one copy ends the next begins, on the broker that has
+ * least to do. The next cut to load comes first, with its newest segments, since the primary may trim the oldest meanwhile.
+ *
+ * <p>What room is left goes to later cuts. Those bytes are only fetched: the root hears of them when their cut is the next, and the brokers
+ * confirm them. So the catalog is never further on than one cut.
  */
 final class SegmentCopier {
-    private static final int MOST_IN_A_WAVE = 256;
+    /** Of the segments that are being copied, and of those that have been fetched ahead. Each is in every node's view meanwhile. */
+    private static final int MOST_SEGMENTS = 256;
 
-    /** Batches go to so many of a broker's lanes, if it has them. */
-    private static final int LANES = 4;
+    /** A broker is given so many segments at a time, or as many bytes in smaller ones. */
+    private static final int LARGE_A_BROKER = 4;
+
+    private static final int LARGE_BYTES = 16 << 20;
 
     /** Less is no load, so that a light log spreads over all brokers. */
     private static final int LEAST_LOAD_BYTES = 16 << 10;
 
-    /** Of the steps that one wave has under way, for each broker. */
-    private static final int STEPS_A_BROKER = 4;
-
-    /** An order gets the time that its bytes take at this rate. A broker that has stopped is noticed sooner. */
-    private static final long SLOWEST_BYTES_PER_S = 64 << 10;
-
-    private static final Failure TOO_FEW =
-            new Failure(Failure.Code.UNAVAILABLE, "too few of the standby's brokers are ready and have room");
-
+    final CopyOrders orders;
     private final MirroredSegments segments;
     private final RootState root;
     private final Leadership leadership;
     private final Loop loop;
-    private final Sessions stores;
-    private final Map<Session, Member> asked = new LinkedHashMap<>();
-    private final Set<Member> resting = new HashSet<>();
-    private final LongSet rebuilt = new LongLinkedOpenHashSet();
+    private final OncePerTurn beginning;
 
-    /** The replicas of the present cut's unclosed segments. */
-    private final Map<Long, List<Member>> growing = new HashMap<>();
+    /** The later cuts, by ticket. */
+    private final Map<Long, Wanted> ahead = new LinkedHashMap<>();
 
-    /** Each broker's last order of this wave to make a copy again. They take turns, since it refuses one beside a large one. */
-    private final Map<Member, CompletableFuture<Done>> rebuilds = new HashMap<>();
+    /** The last orders for the segments of which the root has yet to hear how far they were ordered. */
+    private final Map<Long, Ordered> ordered = new HashMap<>();
 
-    /** The present cut's tallies. */
-    private final Long2IntMap orderedBytes = new Long2IntOpenHashMap();
+    /** What each broker is fetching from the primary, until the others have it too. */
+    private final Int2LongOpenHashMap busyBytes = new Int2LongOpenHashMap();
 
-    private long bytesLeft;
-    private boolean wasFull;
+    private final List<Arrival> unnoted = new ArrayList<>();
+    private @Nullable Wanted next;
+    private long takenRoom;
+    private boolean isNoting;
+
+    private record Ordered(List<Member> replicas, int length) {}
+
+    /** One row on its way. Of its bytes, these are in no earlier order. */
+    private record Job(Wanted wanted, Row row, List<Member> replicas, Way way, long bytes) {
+        long room() {
+            return Math.min(bytes, LARGE_BYTES);
+        }
+    }
+
+    /** What one cut lacks. */
+    private final class Wanted {
+        final Source.Site site;
+        final Map<Integer, String> addresses;
+        final Long2IntMap tallies = new Long2IntOpenHashMap();
+        final Int2LongOpenHashMap growingBytes = new Int2LongOpenHashMap();
+        final CompletableFuture<Done> copied = new CompletableFuture<>();
+        final Queue<Row> left = new ArrayDeque<>();
+        long bytesLeft;
+        int open;
+
+        @Nullable
+        Failure failure;
+
+        Wanted(Stream<Row> rows, Source.Site site, List<Cut.Broker> brokers, List<Tally> given) {
+            this.site = site;
+            this.addresses = brokers.stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
+            given.forEach(tally -> tallies.put(tally.segment(), tally.bytes()));
+            Map<Boolean, List<Row>> byPlaced = rows.filter(SegmentCopier.this::isLacking)
+                    .sorted(Comparator.comparing(Row::isClosed)
+                            .thenComparingLong(row -> row.isClosed() ? -row.segment().id() : -missingBytes(row)))
+                    .collect(Collectors.partitioningBy(SegmentCopier.this::isPlaced));
+            left.addAll(byPlaced.get(true));
+            left.addAll(byPlaced.get(false));
+            this.bytesLeft =
+                    left.stream().mapToLong(SegmentCopier.this::missingBytes).sum();
+        }
+
+        Source sourceOf(Row row) {
+            return new Source(
+                    site,
+                    Arrays.stream(row.nodes())
+                            .mapToObj(addresses::get)
+                            .filter(Objects::nonNull)
+                            .toList());
+        }
+
+        /** Appends would store its fillers at their full length, and nothing could thin them before the cut has loaded. */
+        boolean isNewAndWasteful(Row row) {
+            Closed segment = row.segment();
+            return row.isClosed()
+                    && segment.mark() != Closed.PINNED
+                    && segments.arrivedBytes(segment.id()) == 0
+                    && !ordered.containsKey(segment.id())
+                    && Thinner.isGainful(segment.length(), tallies.getOrDefault(segment.id(), segment.length()));
+        }
+
+        void fail(Failure cause) {
+            failure = failure == null ? cause : failure;
+            left.clear();
+        }
+    }
 
     SegmentCopier(Pair pair, Leadership leadership) {
         this.segments = pair.segments;
         this.root = pair.root;
         this.leadership = leadership;
         this.loop = leadership.loop();
-        this.stores = new Sessions(loop, new Routes().onClose((session, cause) -> asked.remove(session)));
-        leadership.onViewChange(this::leaveDeadBrokers);
-        leadership.onEnd(stores::close);
+        this.orders = new CopyOrders(root, leadership);
+        this.beginning = new OncePerTurn(loop, this::begin);
     }
 
+    /** Of the last cut that was the next. */
     long bytesLeft() {
-        return bytesLeft;
+        return next == null ? 0 : next.bytesLeft;
     }
 
-    /** The segments that a broker had to copy whole since the last call, while they are open. */
-    long[] takeRebuilt() {
-        long[] taken = rebuilt.toLongArray();
-        rebuilt.clear();
-        return taken;
+    /**
+     * For the cut that is to load next, one call at a time. It ends when f+1 brokers have synced all that the cut refers to. What has
+     * arrived is noted even if it fails.
+     */
+    CompletableFuture<Done> copy(Cut cut) {
+        ahead.remove(cut.mark().ticket());
+        return copy(wantedFor(cut, cut.rows().stream()));
     }
 
-    /** It ends when f+1 brokers have synced all that the cut refers to. */
-    CompletableFuture<Void> copy(Cut cut) {
-        Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
-        Function<Row, Source> sources = sourcesAt(site, cut.brokers());
-        wasFull = false;
-        orderedBytes.clear();
-        cut.tallies().forEach(tally -> orderedBytes.put(tally.segment(), tally.bytes()));
-        return copy(cut.rows(), sources).thenCompose(copied -> replaceLost(cut.rows(), sources));
-    }
-
-    /** Whether a broker has refused a copy of the last cut for lack of room. */
-    boolean wasFull() {
-        return wasFull;
-    }
-
-    /** Has one broker fetch each closed segment of which the standby has lost every copy. Its own repair then spreads that. */
-    private CompletableFuture<Void> replaceLost(List<Row> rows, Function<Row, Source> sources) {
-        Queue<Row> left = rows.stream()
-                .filter(row -> segments.isLost(row.segment().id()))
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
-        return Steps.repeat(loop, () -> {
-            rebuilds.clear();
-            return Steps.all(place(nextWave(left)).entrySet().stream()
-                            .map(placed -> replace(placed.getKey(), placed.getValue(), sources))
-                            .toList())
-                    .thenApply(all -> !left.isEmpty());
-        });
-    }
-
-    private CompletableFuture<Done> replace(Row row, List<Member> brokers, Function<Row, Source> sources) {
-        return brokers.isEmpty() || !leadership.isActive()
-                ? failedFuture(new Steps.Stopped(TOO_FEW))
-                : rebuild(brokers.get(0), receive(brokers.get(0), row, sources.apply(row)), true);
-    }
-
-    /** Repairs unclosed segments from the standby's own copies, which a cut would do otherwise. */
-    CompletableFuture<Void> repairUnclosed() {
+    /** Instead of that: repairs unclosed segments from the standby's own copies, which a cut would do otherwise. */
+    CompletableFuture<Done> repairUnclosed() {
         List<Row> rows = segments.unclosedRows()
                 .filter(row -> !holders(row.segment().id()).isEmpty())
                 .toList();
-        return copy(rows, sourcesAt(Source.Site.OWN, Cut.Broker.allOf(rows, root.view())));
+        ordered.clear();
+        return copy(new Wanted(rows.stream(), Source.Site.OWN, Cut.Broker.allOf(rows, root.view()), List.of()));
     }
 
-    private CompletableFuture<Void> copy(List<Row> rows, Function<Row, Source> sources) {
-        Queue<Row> left = rows.stream()
-                .filter(this::isLacking)
-                .sorted(Comparator.comparingLong(row -> -row.segment().id()))
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        growing.clear();
-        bytesLeft = left.stream().mapToLong(this::missingBytes).sum();
-        return Steps.repeat(loop, () -> left.isEmpty() ? completedFuture(false) : copyWave(nextWave(left), sources));
+    /** For a later cut. It leaves out the archive's segments, since a promotion finds only those of the next cut. */
+    void fetchAhead(Cut cut) {
+        ahead.put(cut.mark().ticket(), wantedFor(cut, cut.rows().stream().filter(row -> row.segment().kind() != Kind.ARCHIVE)));
+        beginning.request();
     }
 
-    /** Has the replicas of growing segments fetch beyond the cut. Nothing waits for that, or counts on it. */
-    void copyAhead(CutMessages.Growth growth) {
-        Function<Row, Source> sources = sourcesAt(Source.Site.PRIMARY, growth.brokers());
-        for (Row row : growth.rows()) {
-            List<Member> replicas = growing.get(row.segment().id());
-            if (replicas != null && row.segment().kind() == Kind.BATCHES) {
-                copy(row, replicas, sources.apply(row), false);
-            }
-        }
+    /** Begins no more for the later cuts. */
+    void forgetAhead() {
+        ahead.clear();
     }
 
-    private static Function<Row, Source> sourcesAt(Source.Site site, List<Cut.Broker> brokers) {
-        Map<Integer, String> addresses =
-                brokers.stream().collect(Collectors.toMap(Cut.Broker::node, Cut.Broker::address));
-        return row -> new Source(
-                site,
-                Arrays.stream(row.nodes())
-                        .mapToObj(addresses::get)
-                        .filter(Objects::nonNull)
-                        .toList());
+    private Wanted wantedFor(Cut cut, Stream<Row> rows) {
+        Source.Site site = cut.base() == 0 && !cut.isLast() ? Source.Site.PRIMARY_IN_BACKGROUND : Source.Site.PRIMARY;
+        return new Wanted(rows, site, cut.brokers(), cut.tallies());
+    }
+
+    private CompletableFuture<Done> copy(Wanted wanted) {
+        ordered.entrySet()
+                .removeIf(entry -> !root.view().unclosedSegments().containsKey(entry.getKey())
+                        || segments.arrivedBytes(entry.getKey()) >= entry.getValue().length);
+        orders.takeFull();
+        next = wanted;
+        beginning.request();
+        return wanted.copied;
     }
 
     private boolean isLacking(Row row) {
         long id = row.segment().id();
-        return !segments.isClosed(id) && (missingBytes(row) > 0 || !segments.areEnough(segments.liveReplicas(id)));
+        return segments.isClosed(id)
+                ? segments.isLost(id)
+                : missingBytes(row) > 0 || !segments.areEnough(segments.liveReplicas(id));
     }
 
     private long missingBytes(Row row) {
-        return row.segment().length() - segments.arrivedBytes(row.segment().id());
+        return Math.max(
+                0, row.segment().length() - segments.arrivedBytes(row.segment().id()));
     }
 
-    private List<Row> nextWave(Queue<Row> left) {
-        long brokers = root.view().members().values().stream()
-                .filter(member -> member.takes(NodeSettings.Role.BROKER))
-                .count();
-        List<Row> wave = new ArrayList<>();
-        long room = Math.max(1, brokers) * STEPS_A_BROKER * SegmentReceiver.STEP_BYTES;
-        while (room > 0 && wave.size() < MOST_IN_A_WAVE && !left.isEmpty()) {
-            room -= Math.min(SegmentReceiver.STEP_BYTES, missingBytes(left.element()));
-            wave.add(left.remove());
-        }
-        return wave;
+    private boolean isPlaced(Row row) {
+        return !holders(row.segment().id()).isEmpty();
     }
 
-    /** What has arrived is noted even if the rest of the wave fails. */
-    private CompletableFuture<Boolean> copyWave(List<Row> wave, Function<Row, Source> sources) {
-        List<Closed> unknown = wave.stream()
-                .map(Row::segment)
-                .filter(segment -> !root.view().unclosedSegments().containsKey(segment.id()))
-                .toList();
-        List<Arrival> arrivals = new ArrayList<>();
-        rebuilds.clear();
-        long bytes = wave.stream().mapToLong(this::missingBytes).sum();
-        CompletableFuture<?> copied = (unknown.isEmpty()
-                        ? completedFuture(new Done())
-                        : leadership.commit(new ExpectSegments(unknown)))
-                .thenCompose(expected -> Steps.all(place(wave).entrySet().stream()
-                        .map(placed -> copy(placed.getKey(), placed.getValue(), sources.apply(placed.getKey()), true)
-                                .thenAccept(arrivals::add))
-                        .toList()));
-        return copied.handle((all, thrown) -> arrivals.isEmpty())
-                .thenCompose(
-                        none -> none ? completedFuture(new Done()) : leadership.commit(new SegmentsArrived(arrivals)))
-                .thenCompose(noted -> copied)
-                .thenApply(all -> {
-                    bytesLeft -= bytes;
-                    return true;
-                });
-    }
-
-    /**
-     * A wave takes as long as its busiest broker, so the largest of the new segments go to the least busy. One that will grow is placed by
-     * the others that will. A segment for which too few brokers are left gets none.
-     */
-    private Map<Row, List<Member>> place(List<Row> wave) {
-        Predicate<Member> usable = member -> !resting.contains(member);
-        Map<Member, Long> allBytes = new HashMap<>();
-        Map<Member, Long> growingBytes = new HashMap<>();
-        Map<Row, List<Member>> placed = new LinkedHashMap<>();
-        Comparator<Row> stickyFirst =
-                Comparator.comparing(row -> holders(row.segment().id()).isEmpty());
-        for (Row row : wave.stream()
-                .sorted(stickyFirst.thenComparingLong(row -> -missingBytes(row)))
-                .toList()) {
-            long id = row.segment().id();
-            Map<Member, Long> loads = row.isClosed() ? allBytes : growingBytes;
-            List<Member> replicas = Objects.requireNonNullElse(
-                    segments.place(
-                            holders(id).stream().filter(usable).toList(),
-                            usable,
-                            Comparator.<Member>comparingLong(
-                                            member -> loads.getOrDefault(member, 0L) / LEAST_LOAD_BYTES)
-                                    .thenComparingLong(member -> HashCommon.mix(id + member.id()))),
-                    List.of());
-            placed.put(row, replicas);
-            growing.compute(id, (same, before) -> row.isClosed() ? null : replicas);
-            if (!replicas.isEmpty()) {
-                allBytes.merge(replicas.get(0), missingBytes(row), Long::sum);
-                growingBytes.merge(replicas.get(0), row.isClosed() ? 0 : missingBytes(row), Long::sum);
-            }
-        }
-        return placed;
-    }
-
+    /** The brokers that have some of a segment that is not closed here, or are about to. */
     private List<Member> holders(long segment) {
         List<Member> live = segments.liveReplicas(segment);
-        return live.isEmpty() ? segments.likelyHolders(segment) : live;
+        Ordered last = ordered.get(segment);
+        return Stream.concat(
+                        (live.isEmpty() ? segments.likelyHolders(segment) : live).stream(),
+                        Stream.ofNullable(last)
+                                .flatMap(order -> order.replicas.stream())
+                                .filter(member -> root.view().isUp(member.id(), member.incarnation()))
+                                .map(member -> root.view().members().get(member.id()))
+                                .filter(member -> !member.draining()))
+                .distinct()
+                .limit(root.faults() + 1L)
+                .toList();
     }
 
-    private CompletableFuture<Arrival> copy(Row row, List<Member> replicas, Source primary, boolean mayRebuild) {
-        if (replicas.isEmpty() || !leadership.isActive()) {
-            return failedFuture(new Steps.Stopped(TOO_FEW));
+    private void begin() {
+        Wanted first = next;
+        if (first == null) {
+            return;
         }
-        Source first = new Source(Source.Site.OWN, List.of(replicas.get(0).address()));
-        return order(replicas.get(0), row, primary, mayRebuild)
-                .thenCompose(fetched -> Steps.all(replicas.stream()
-                        .skip(1)
-                        .map(other -> order(other, row, first, mayRebuild))
-                        .toList()))
-                .thenApply(all -> new Arrival(
-                        row.segment(),
-                        row.isClosed(),
-                        replicas.stream()
-                                .map(member -> new Replica(member.id(), member.incarnation()))
-                                .toList(),
-                        row.closedAt()));
-    }
-
-    private CompletableFuture<Done> order(Member broker, Row row, Source source, boolean mayRebuild) {
-        Closed segment = row.segment();
-        int lane = segment.kind() == Kind.BATCHES
-                ? Math.floorMod(segment.id() >> Records.LANE_BITS, LANES)
-                : StoreMessages.SYSTEM_LANE;
-        SegmentReceiver.Receive receive = receive(broker, row, source);
-        if (mayRebuild && isNewAndWasteful(row)) {
-            return rebuild(broker, receive, false);
+        List<Job> jobs = new ArrayList<>();
+        if (take(first, jobs)) {
+            for (Iterator<Wanted> later = ahead.values().iterator(); later.hasNext() && take(later.next(), jobs); ) {
+                later.remove();
+            }
         }
-        return call(broker, lane, receive, segment).exceptionallyCompose(thrown -> {
-            if (!mayRebuild || Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
-                return failedFuture(thrown);
-            } else if (!row.isClosed()) {
-                rebuilt.add(segment.id());
+        List<Closed> unknown = jobs.stream()
+                .map(job -> job.row.segment())
+                .filter(segment -> segments.find(segment.id()) == null)
+                .toList();
+        CompletableFuture<Done> expected =
+                unknown.isEmpty() ? completedFuture(new Done()) : leadership.commit(new ExpectSegments(unknown));
+        for (Job job : jobs) {
+            Steps.await(
+                    loop,
+                    expected.thenCompose(done -> orders.copy(job.row, job.replicas, job.wanted.sourceOf(job.row), job.way)),
+                    done -> onEnded(job, null),
+                    failure -> onEnded(job, failure));
+        }
+        note(first);
+    }
+
+    /** Returns whether there was room for all of its rows. */
+    private boolean take(Wanted wanted, List<Job> jobs) {
+        long room = (long) LARGE_A_BROKER
+                * LARGE_BYTES
+                * root.view().members().values().stream()
+                        .filter(member -> member.takes(NodeSettings.Role.BROKER))
+                        .count();
+        for (Row row = wanted.left.peek(); row != null; wanted.left.remove(), row = wanted.left.peek()) {
+            boolean isAhead = wanted != next;
+            boolean hasRoom = isAhead
+                    ? takenRoom < room && ordered.size() < MOST_SEGMENTS
+                    : wanted.open == 0 || (takenRoom < room && wanted.open < MOST_SEGMENTS);
+            if (!hasRoom && !isPlaced(row)) {
+                return false;
             }
-            return rebuild(broker, receive, false);
-        });
-    }
-
-    /** Appends would store its fillers at their full length, and nothing could thin them before the cut has loaded. */
-    private boolean isNewAndWasteful(Row row) {
-        Closed segment = row.segment();
-        int ordered = orderedBytes.getOrDefault(segment.id(), segment.length());
-        return row.isClosed()
-                && segment.mark() != Closed.PINNED
-                && segments.arrivedBytes(segment.id()) == 0
-                && Thinner.isGainful(segment.length(), ordered);
-    }
-
-    private SegmentReceiver.Receive receive(Member broker, Row row, Source source) {
-        return new SegmentReceiver.Receive(
-                row.segment(), source, broker.incarnation(), root.view().version());
-    }
-
-    private CompletableFuture<Done> rebuild(Member broker, SegmentReceiver.Receive order, boolean isClosed) {
-        CompletableFuture<Done> turn = rebuilds.getOrDefault(broker, completedFuture(new Done()));
-        CompletableFuture<Done> made = turn.thenCompose(done ->
-                call(broker, StoreMessages.SYSTEM_LANE, new SegmentReceiver.Rebuild(order, isClosed), order.segment()));
-        rebuilds.put(broker, made);
-        return made;
-    }
-
-    private CompletableFuture<Done> call(Member broker, int lane, Request<Done> order, Closed segment) {
-        CompletableFuture<Done> done = new CompletableFuture<>();
-        Session session = stores.to(new Endpoint(broker.address(), Service.STORE, lane));
-        asked.put(session, broker);
-        long timeoutNs = Times.RECOVERY_NS + TimeUnit.SECONDS.toNanos(segment.length() / SLOWEST_BYTES_PER_S);
-        session.call(order, timeoutNs, done::complete, failure -> {
-            wasFull |= failure.code() == Failure.Code.FULL;
-            if (BrokerRoom.isFullOrFailed(failure) && resting.add(broker)) {
-                loop.schedule(Times.IDLE_NS, () -> resting.remove(broker));
-            } else if (failure.code() == Failure.Code.UNREACHABLE) {
-                session.close();
+            Way way = segments.isClosed(row.segment().id())
+                    ? Way.REPLACE
+                    : wanted.isNewAndWasteful(row) ? Way.REBUILD : isAhead ? Way.GROW : Way.GROW_OR_REBUILD;
+            if (!isAhead || (way == Way.GROW && newBytes(row) > 0)) {
+                jobs.add(open(wanted, row, way));
             }
-            Steps.failing(done).accept(new Failure(failure.code(), "node " + broker.id() + ": " + failure.message()));
-        });
-        return done;
+        }
+        return true;
     }
 
-    private void leaveDeadBrokers() {
-        asked.entrySet().stream()
-                .filter(entry -> !root.view()
-                        .isUp(entry.getValue().id(), entry.getValue().incarnation()))
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(Session::close);
+    private long newBytes(Row row) {
+        Ordered last = ordered.get(row.segment().id());
+        return Math.max(0, Math.min(missingBytes(row), row.segment().length() - (last == null ? 0 : last.length)));
+    }
+
+    /** A segment that will grow is placed by the others that will. One for which too few brokers are left gets none. */
+    private Job open(Wanted wanted, Row row, Way way) {
+        long id = row.segment().id();
+        Int2LongOpenHashMap loads = row.isClosed() ? busyBytes : wanted.growingBytes;
+        List<Member> replicas = Objects.requireNonNullElse(
+                segments.place(
+                        holders(id).stream().filter(orders::isUsable).toList(),
+                        orders::isUsable,
+                        Comparator.<Member>comparingLong(member -> loads.get(member.id()) / LEAST_LOAD_BYTES)
+                                .thenComparingLong(member -> HashCommon.mix(id + member.id()))),
+                List.of());
+        Job job = new Job(wanted, row, replicas, way, newBytes(row));
+        if (way == Way.GROW || way == Way.GROW_OR_REBUILD) {
+            ordered.merge(
+                    id,
+                    new Ordered(replicas, row.segment().length()),
+                    (last, now) -> new Ordered(replicas, Math.max(last.length, now.length)));
+        }
+        if (!replicas.isEmpty() && !row.isClosed()) {
+            wanted.growingBytes.addTo(replicas.get(0).id(), missingBytes(row));
+        }
+        count(job, 1);
+        return job;
+    }
+
+    private void count(Job job, int sign) {
+        job.wanted.open += sign;
+        takenRoom += sign * job.room();
+        job.replicas.stream().limit(1).forEach(first -> busyBytes.addTo(first.id(), sign * job.bytes));
+    }
+
+    private void onEnded(Job job, @Nullable Failure failure) {
+        count(job, -1);
+        beginning.request();
+        if (job.way == Way.GROW) {
+            return;
+        } else if (failure != null) {
+            job.wanted.fail(failure);
+            return;
+        }
+        job.wanted.bytesLeft -= missingBytes(job.row);
+        if (job.row.isClosed()) {
+            ordered.remove(job.row.segment().id());
+        }
+        if (job.way != Way.REPLACE) {
+            List<Replica> replicas = job.replicas.stream()
+                    .map(member -> new Replica(member.id(), member.incarnation()))
+                    .toList();
+            unnoted.add(new Arrival(job.row.segment(), job.row.isClosed(), replicas, job.row.closedAt()));
+        }
+    }
+
+    /** Tells the root what has arrived, in one command at a time, and ends the copy after the last. */
+    private void note(Wanted wanted) {
+        if (isNoting) {
+            return;
+        } else if (!unnoted.isEmpty()) {
+            isNoting = true;
+            Runnable onEnded = () -> {
+                isNoting = false;
+                beginning.request();
+            };
+            Steps.await(loop, leadership.commit(new SegmentsArrived(List.copyOf(unnoted))), done -> onEnded.run(), failure -> {
+                wanted.fail(failure);
+                onEnded.run();
+            });
+            unnoted.clear();
+        } else if (wanted.open == 0 && wanted.failure != null) {
+            Steps.failing(wanted.copied).accept(wanted.failure);
+        } else if (wanted.open == 0 && wanted.left.isEmpty()) {
+            wanted.copied.complete(new Done());
+        }
     }
 }

@@ -10,7 +10,11 @@ record Source(Site site, List<String> addresses) {
     enum Site {
         OWN,
         PRIMARY,
-        /** A copy of everything yields to the primary's publishers. */
+        /** For a copy of everything. Only a broker of release 0.6 tells it from the other, and lets the primary pace only this. */
         PRIMARY_IN_BACKGROUND
+    }
+
+    boolean crosses() {
+        return site != Site.OWN;
     }
 }

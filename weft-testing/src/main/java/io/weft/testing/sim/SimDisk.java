@@ -193,6 +193,11 @@ public final class SimDisk {
         Objects.requireNonNull(files().get(path), path).flipBit(offset, 0, true);
     }
 
+    /** The offset of a file's first byte that is not zero. */
+    public long firstUsed(String path) {
+        return Objects.requireNonNull(files().get(path), path).firstUsed();
+    }
+
     /** Empties the disk. The process must have ended. */
     public void wipe() {
         folders.clear();

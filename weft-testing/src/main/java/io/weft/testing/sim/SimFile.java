@@ -149,6 +149,17 @@ final class SimFile {
         }
     }
 
+    /** The offset of the first byte that is not zero, or the size. */
+    long firstUsed() {
+        for (int index = 0; index < pages.length; index++) {
+            int at = Arrays.mismatch(whole(pages[index]), whole(ZEROS));
+            if (at >= 0) {
+                return (long) index * PAGE_BYTES + at;
+            }
+        }
+        return size;
+    }
+
     /** The offset after the last byte that is not zero. */
     long usedBytes() {
         for (int index = pages.length - 1; index >= 0; index--) {

@@ -158,6 +158,9 @@ class FollowingTest {
         sites.world.run(ofSeconds(10));
         sites.awaitCaughtUp(sites.west);
         assertThat(sites.west.status().start()).isGreaterThan(200);
+        assertThat(sites.west.status().end()).isEqualTo(310);
+        // Retention trims once more when the last segments have closed, which must not fall between the two reads.
+        sites.world.run(ofSeconds(10));
         assertThat(sites.readAll(sites.west)).isNotEmpty().isEqualTo(sites.readAll(sites.east));
     }
 

@@ -56,7 +56,8 @@ class StandbyCopiesTest {
         SimDisk disk = sites.west.machine(node).disk();
         List<String> files =
                 disk.paths().stream().filter(path -> path.endsWith(suffix)).toList();
-        files.forEach(path -> disk.flipBitUnderCache(path, IN_FIRST_RECORD));
+        // A file begins with a hole if the store has kept the first records in its log.
+        files.forEach(path -> disk.flipBitUnderCache(path, Math.max(IN_FIRST_RECORD, disk.firstUsed(path))));
         sites.world.run(ofSeconds(25));
 
         assertThat(files).isNotEmpty();

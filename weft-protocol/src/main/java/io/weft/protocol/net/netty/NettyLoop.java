@@ -49,7 +49,6 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Slab slab = new Slab();
-    private final UnfinishedDials unfinishedDials = new UnfinishedDials();
     private final Interludes interludes = new Interludes(this::finishWork);
     private volatile @Nullable Runnable onLent;
     private boolean endingTurn;
@@ -235,10 +234,6 @@ public final class NettyLoop implements Loop {
     public void pollInLongTurns(Runnable poll) {
         requireCurrent();
         interludes.add(poll);
-    }
-
-    UnfinishedDials unfinishedDials() {
-        return unfinishedDials;
     }
 
     Slab slab() {
