@@ -36,13 +36,18 @@ public final class BackgroundBudget {
     /** What an idle budget saves up, so that a short read does not wait for the rate to grow. */
     private static final int SAVED_BYTES = 256 << 10;
 
+    /** Of the node's part of the log, a standby may always fetch so many times as much. */
+    private static final double KEEP_UP_SHARE = 1.1;
+
     public enum Work {
         REPAIR(1.0 / 3),
         /** It has a rate of its own and never rests, since it never ends, and a disk that bears it says nothing of the link. */
         SCRUB(1.0 / 12),
         REBALANCE(1.0 / 12),
         /** This is half as much again as a reader at the tail takes, so one that is behind gains on it. */
-        CATCHING_UP(1.5);
+        CATCHING_UP(1.5),
+        /** Beside its part it always gets what keeps it up with the log. That never rests, and so counts as usual. */
+        STANDBY(0);
 
         private final double floorShare;
 
@@ -72,6 +77,10 @@ public final class BackgroundBudget {
     private final LongAdder publishedBytes = new LongAdder();
     private double appendedBytesPerS;
     private double publishedBytesPerS;
+
+    /** The node's part of the log over about a second, since a standby asks for bytes some time after they came. */
+    private double lastingBytesPerS;
+
     private Verdict verdict = Verdict.USUAL;
     private volatile boolean started;
     private volatile long intervalNs;
@@ -181,6 +190,7 @@ public final class BackgroundBudget {
         double gain = Math.min(1, intervals / 8);
         appendedBytesPerS += (appendedBytes.sumThenReset() * 1e9 / tookNs - appendedBytesPerS) * gain;
         publishedBytesPerS += (publishedBytes.sumThenReset() * 1e9 / tookNs - publishedBytesPerS) * gain;
+        lastingBytesPerS += (appendedBytesPerS / copies - lastingBytesPerS) * Math.min(1, (double) tookNs / QUIET_NS);
         double usedBytesPerS = 0;
         double floorBytesPerS = LEAST_BYTES_PER_S;
         for (Account account : accounts) {
@@ -315,11 +325,16 @@ public final class BackgroundBudget {
             for (Account other : accounts) {
                 kinds += other != this && other.work != Work.SCRUB && other.owedBytes > 0 ? 1 : 0;
             }
-            return Math.max(floorBytesPerS(), work == Work.SCRUB ? scrub.bytesPerS() : shared.bytesPerS() / kinds);
+            double part = work == Work.SCRUB ? scrub.bytesPerS() : shared.bytesPerS() / kinds;
+            return keepUpBytesPerS() + (work == Work.STANDBY && restLeftNs() > 0 ? 0 : Math.max(floorBytesPerS(), part));
+        }
+
+        double keepUpBytesPerS() {
+            return work == Work.STANDBY ? Math.max(1, KEEP_UP_SHARE * lastingBytesPerS) : 0;
         }
 
         long restNs() {
-            return work == Work.SCRUB ? 0 : restLeftNs();
+            return work == Work.SCRUB || work == Work.STANDBY ? 0 : restLeftNs();
         }
 
         long waitNs() {
@@ -330,7 +345,7 @@ public final class BackgroundBudget {
         void pay(long elapsedNs) {
             double bytes = Math.min(owedBytes + (isIdle() ? SAVED_BYTES : 0), bytesPerS() * elapsedNs / 1e9);
             if (bytes > 0 && restNs() == 0) {
-                paidBytes += Math.max(0, Math.min(owedBytes, bytes));
+                paidBytes += Math.max(0, Math.min(owedBytes, bytes) - keepUpBytesPerS() * elapsedNs / 1e9);
                 owedBytes -= bytes;
             }
         }

@@ -19,6 +19,7 @@ final class CatchUpQueue {
     private final Runnable onDue;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private BackgroundBudget.@Nullable Turn turn;
+    private Work work = Work.CATCHING_UP;
     private long heldBytes;
     private long creditBytes;
 
@@ -28,6 +29,10 @@ final class CatchUpQueue {
         this.budget = budget;
         this.loop = loop;
         this.onDue = onDue;
+    }
+
+    void chargeTo(Work kind) {
+        work = kind;
     }
 
     /** Holds a fetch that reads so many bytes, and will likely send so many. */
@@ -78,9 +83,9 @@ final class CatchUpQueue {
         if (creditBytes >= bytes) {
             return true;
         }
-        long mostBytes = Math.min(TURN_BYTES, budget.stepBytes(Work.CATCHING_UP));
+        long mostBytes = Math.min(TURN_BYTES, budget.stepBytes(work));
         BackgroundBudget.Turn next =
-                budget.queue(Work.CATCHING_UP, Math.max(bytes, Math.min(heldBytes, mostBytes)) - creditBytes);
+                budget.queue(work, Math.max(bytes, Math.min(heldBytes, mostBytes)) - creditBytes);
         creditBytes += next.bytes();
         if (next.waitNs(loop.nowNs()) == 0) {
             return true;

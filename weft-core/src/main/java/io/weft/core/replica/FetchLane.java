@@ -240,6 +240,11 @@ public final class FetchLane {
                 return;
             }
             if (mayWait && canWait(fetch, copy)) {
+                if (fetch.isOfStandby()
+                        && connection.peerRelease() >= 7
+                        && connection.principal().mayAll(Principal.Right.FOLLOW)) {
+                    catchingUp.chargeTo(BackgroundBudget.Work.STANDBY);
+                }
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length, fetch.likelyBytes(filter));
                 return;
             }

@@ -68,8 +68,11 @@ final class FetchRequest {
         return wanted == null ? length : (int) ((long) length * wanted.slots().size() / Slots.COUNT) + length / 64;
     }
 
-    /** Whether its reader is at the tail, it is paced elsewhere, as a repair is, or others wait for it. */
     boolean isUnpaced() {
-        return id < 0;
+        return (id & FetchMessages.UNPACED) != 0;
+    }
+
+    boolean isOfStandby() {
+        return (id & FetchMessages.OF_STANDBY) != 0;
     }
 }

@@ -179,13 +179,9 @@ public final class SegmentReceiver {
                 crosses ? new PartnerLoop(loop) : loop,
                 (locate, onReply, onFailure) -> loop.execute(
                         () -> onReply.accept(new Locate.Replicas(places.getOrDefault(locate.segment(), List.of())))));
-        if (crosses) {
-            fetcher.expectDistance();
-        }
-        fetcher.unpaced();
         RequestWindow window = new RequestWindow(host.memory().share(MemoryUse.APPENDS), MOST_WINDOW_BYTES);
         return new Supply(
-                fetcher,
+                crosses ? fetcher.ofStandby() : fetcher.unpaced(),
                 new SegmentStreams(loop, fetcher, window, SegmentStreams.Pace.NONE, Times.RELAYED_CALL_NS),
                 places);
     }

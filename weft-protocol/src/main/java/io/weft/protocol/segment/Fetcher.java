@@ -54,7 +54,8 @@ public final class Fetcher {
     long allOutstandingBytes;
     private long nextSweepNs;
     private boolean ticking;
-    boolean unpaced;
+    /** The bits of an id that say how replicas are to pace it. */
+    int pacing;
     private int favoured;
     private boolean closed;
 
@@ -119,13 +120,18 @@ public final class Fetcher {
 
     /** Has replicas serve its fetches outside their background budget: for work that is paced elsewhere, or cannot wait. */
     public Fetcher unpaced() {
-        unpaced = true;
+        pacing = FetchMessages.UNPACED;
         return this;
     }
 
-    /** For replicas in another region, where a connection or one lost packet takes longer than a near one may be silent. */
-    public void expectDistance() {
+    /**
+     * For a standby's fetches from its primary, which that paces apart from its readers'. In another region a connection or one lost packet
+     * takes longer than a near replica may be silent.
+     */
+    public Fetcher ofStandby() {
+        pacing = FetchMessages.OF_STANDBY;
         patience.expectDistance();
+        return this;
     }
 
     /** For what every node may want at once, such as a slice: it favours a replica by its lane. */

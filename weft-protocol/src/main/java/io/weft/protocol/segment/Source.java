@@ -91,9 +91,8 @@ final class Source {
         if (attempts.isEmpty()) {
             health.restart(nowNs);
         }
-        int id = fetcher.unpaced || fetch.atTail
-                ? fetcher.nextId++ | Integer.MIN_VALUE
-                : fetcher.nextId++ & Integer.MAX_VALUE;
+        int id = (fetcher.nextId++ & (FetchMessages.OF_STANDBY - 1))
+                | (fetch.atTail ? FetchMessages.UNPACED : fetcher.pacing);
         int bytes = length + FetchMessages.lengthOf(fetch.further);
         fetcher.allOutstandingBytes += bytes;
         Attempt attempt = new Attempt(fetch, bytes, nowNs, fetcher.allOutstandingBytes * QUEUED_NS_A_BYTE);
