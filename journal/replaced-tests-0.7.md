@@ -95,3 +95,10 @@ These asserted that a new reader gets a key's older value with no error, which i
 | `DroppedSuccessorsTest.theOlderValueGoesEvenThen`, which was expected to fail | Replaced by `aNewReaderIsToldThen`. It asked for an empty topic, which the test beside it shows to be impossible | Not read yet |
 
 In both clients' tests, the scripted nodes of "messages of lost keys are not handed out" and "a read to the end asks for more than a page" now send `Weft-History`, as real ones do. Their assertions are the same.
+
+## A standby that copies without waves
+
+| Test | What was wrong | What it does now |
+| --- | --- | --- |
+| `StandbyCopiesTest.damage` | It flipped byte 44 of each copy's file. A standby's first commit is now large enough for the store to keep it in its log, so three files began with a hole, and the flip damaged nothing | It flips that byte, or the first that the file holds if that lies further on. It still wants every file found damaged and made again |
+| `FollowingTest.anAbsentStandbyHoldsNothingBackOnThePrimary` | It read from the log's start just as the primary's retention trimmed once more, about 10 s after the last publish, and got `TrimmedException` | At the same moment as before it checks the standby's start, and now also its end. It compares the two logs 10 s later |

@@ -326,7 +326,8 @@ public final class BackgroundBudget {
                 kinds += other != this && other.work != Work.SCRUB && other.owedBytes > 0 ? 1 : 0;
             }
             double part = work == Work.SCRUB ? scrub.bytesPerS() : shared.bytesPerS() / kinds;
-            return keepUpBytesPerS() + (work == Work.STANDBY && restLeftNs() > 0 ? 0 : Math.max(floorBytesPerS(), part));
+            return keepUpBytesPerS()
+                    + (work == Work.STANDBY && restLeftNs() > 0 ? 0 : Math.max(floorBytesPerS(), part));
         }
 
         double keepUpBytesPerS() {

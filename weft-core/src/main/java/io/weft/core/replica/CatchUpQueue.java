@@ -84,8 +84,7 @@ final class CatchUpQueue {
             return true;
         }
         long mostBytes = Math.min(TURN_BYTES, budget.stepBytes(work));
-        BackgroundBudget.Turn next =
-                budget.queue(work, Math.max(bytes, Math.min(heldBytes, mostBytes)) - creditBytes);
+        BackgroundBudget.Turn next = budget.queue(work, Math.max(bytes, Math.min(heldBytes, mostBytes)) - creditBytes);
         creditBytes += next.bytes();
         if (next.waitNs(loop.nowNs()) == 0) {
             return true;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.catalog.MirroredSegments.Row;
 import io.weft.core.context.ClusterSettings;
 import io.weft.core.history.Lineage;
 import io.weft.core.host.Settings;
@@ -13,7 +12,6 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.PairFormat;
 import io.weft.core.root.Refusal;
 import io.weft.core.standby.CutMessages.AskCut;
-import io.weft.core.standby.CutMessages.AskGrowth;
 import io.weft.core.standby.CutMessages.AskLineage;
 import io.weft.core.standby.CutMessages.AskStanding;
 import io.weft.core.standby.CutMessages.CutPage;
@@ -22,7 +20,6 @@ import io.weft.core.standby.CutMessages.Standing;
 import io.weft.core.standby.CutMessages.Supersede;
 import io.weft.core.standby.PairCommands.BeginFollowing;
 import io.weft.core.standby.PairCommands.EndPair;
-import io.weft.core.standby.PairCommands.LoadCut;
 import io.weft.core.view.Partner;
 import io.weft.protocol.front.Pairing;
 import io.weft.protocol.front.Pairing.Role;
@@ -32,13 +29,9 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +44,7 @@ final class CutFollower {
     private static final Logger LOG = LoggerFactory.getLogger(CutFollower.class);
 
     /** While it is far behind, so many cuts span that time. So it loads them at an even pace, and holds few. */
-    private static final int CUTS_IN_THE_LAG = 4;
+    private static final int CUTS_IN_THE_LAG = 8;
 
     final PromotionProbe probe;
     private final Pair pair;

@@ -47,7 +47,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,7 +61,7 @@ final class CutSource {
     static final int PAGE_BYTES = 1 << 20;
 
     /** A standby asks for no more cuts while it has yet to load so many. */
-    static final int MOST_UNLOADED = 8;
+    static final int MOST_UNLOADED = 16;
 
     /** Beyond so many changed segments it forgets a cut, and the next one lists everything. */
     private static final int MOST_CHANGES = 1 << 16;
@@ -407,7 +406,10 @@ final class CutSource {
         if (base == null) {
             taken.clear();
         }
-        taken.keySet().removeAll(taken.keySet().stream().limit(Math.max(0, taken.size() - MOST_UNLOADED)).collect(Collectors.toSet()));
+        taken.keySet()
+                .removeAll(taken.keySet().stream()
+                        .limit(Math.max(0, taken.size() - MOST_UNLOADED))
+                        .collect(Collectors.toSet()));
         taken.put(
                 latestTicket,
                 new Taken(

@@ -111,7 +111,8 @@ final class SegmentCopier {
             given.forEach(tally -> tallies.put(tally.segment(), tally.bytes()));
             Map<Boolean, List<Row>> byPlaced = rows.filter(SegmentCopier.this::isLacking)
                     .sorted(Comparator.comparing(Row::isClosed)
-                            .thenComparingLong(row -> row.isClosed() ? -row.segment().id() : -missingBytes(row)))
+                            .thenComparingLong(
+                                    row -> row.isClosed() ? -row.segment().id() : -missingBytes(row)))
                     .collect(Collectors.partitioningBy(SegmentCopier.this::isPlaced));
             left.addAll(byPlaced.get(true));
             left.addAll(byPlaced.get(false));
@@ -178,7 +179,9 @@ final class SegmentCopier {
 
     /** For a later cut. It leaves out the archive's segments, since a promotion finds only those of the next cut. */
     void fetchAhead(Cut cut) {
-        ahead.put(cut.mark().ticket(), wantedFor(cut, cut.rows().stream().filter(row -> row.segment().kind() != Kind.ARCHIVE)));
+        ahead.put(
+                cut.mark().ticket(),
+                wantedFor(cut, cut.rows().stream().filter(row -> row.segment().kind() != Kind.ARCHIVE)));
         beginning.request();
     }
 
@@ -254,7 +257,8 @@ final class SegmentCopier {
         for (Job job : jobs) {
             Steps.await(
                     loop,
-                    expected.thenCompose(done -> orders.copy(job.row, job.replicas, job.wanted.sourceOf(job.row), job.way)),
+                    expected.thenCompose(
+                            done -> orders.copy(job.row, job.replicas, job.wanted.sourceOf(job.row), job.way)),
                     done -> onEnded(job, null),
                     failure -> onEnded(job, failure));
         }
@@ -353,10 +357,14 @@ final class SegmentCopier {
                 isNoting = false;
                 beginning.request();
             };
-            Steps.await(loop, leadership.commit(new SegmentsArrived(List.copyOf(unnoted))), done -> onEnded.run(), failure -> {
-                wanted.fail(failure);
-                onEnded.run();
-            });
+            Steps.await(
+                    loop,
+                    leadership.commit(new SegmentsArrived(List.copyOf(unnoted))),
+                    done -> onEnded.run(),
+                    failure -> {
+                        wanted.fail(failure);
+                        onEnded.run();
+                    });
             unnoted.clear();
         } else if (wanted.open == 0 && wanted.failure != null) {
             Steps.failing(wanted.copied).accept(wanted.failure);

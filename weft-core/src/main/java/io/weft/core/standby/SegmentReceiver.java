@@ -4,21 +4,27 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.context.Cluster;
 import io.weft.core.host.Host;
-import io.weft.core.host.Steps;
 import io.weft.core.repair.Repairer;
 import io.weft.core.replica.AppendLane;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.StoreMessages;
 import io.weft.core.store.SegmentStore;
 import io.weft.core.store.SegmentStore.Use;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.memory.BoundedMap;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PartnerLoop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.RequestWindow;
 import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Sessions;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
-import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.segment.SegmentStreams;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
@@ -27,17 +33,9 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import io.weft.core.segment.StoreMessages;
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.RequestWindow;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Sessions;
-import io.weft.protocol.record.Records;
-import io.weft.protocol.segment.SegmentStreams;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +79,12 @@ public final class SegmentReceiver {
      */
     @Sized
     @Tag(0x57DB0040)
-    record Receive(Closed segment, Source source, long incarnation, long viewVersion, @Added List<Follower> followers) implements Request<Done> {}
+    record Receive(
+            Closed segment,
+            Source source,
+            long incarnation,
+            long viewVersion,
+            @Added List<Follower> followers) implements Request<Done> {}
 
     record Follower(String address, long incarnation) {}
 
@@ -121,7 +124,10 @@ public final class SegmentReceiver {
                 : routes.onRequest(Rebuild.class, (Rebuild rebuild, Reply<Done> reply) -> {
                     if (receiver.isCurrent(rebuild.order, reply)) {
                         repairer.rebuild(
-                                rebuild.order.segment, rebuild.isClosed, receiver.supplyFor(rebuild.order).fetcher, reply);
+                                rebuild.order.segment,
+                                rebuild.isClosed,
+                                receiver.supplyFor(rebuild.order).fetcher,
+                                reply);
                     }
                 });
     }
@@ -163,7 +169,9 @@ public final class SegmentReceiver {
     }
 
     private void endClosed() {
-        List.copyOf(growing.values()).stream().filter(copy -> hasClosed(copy.order)).forEach(copy -> copy.end(CLOSED));
+        List.copyOf(growing.values()).stream()
+                .filter(copy -> hasClosed(copy.order))
+                .forEach(copy -> copy.end(CLOSED));
     }
 
     private Supply supplyFor(Receive order) {

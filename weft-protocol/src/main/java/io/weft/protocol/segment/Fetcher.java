@@ -56,6 +56,7 @@ public final class Fetcher {
     private boolean ticking;
     /** The bits of an id that say how replicas are to pace it. */
     int pacing;
+
     private int favoured;
     private boolean closed;
 
