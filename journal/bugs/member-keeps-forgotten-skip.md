@@ -6,6 +6,7 @@
 
 **Cause.** Members hear of skips only with an assignment. The commit that ended a skip brought none.
 
-**Fix.** That commit raises the generation, as the skip did. So members hear of both with their next heartbeat, and a replay that begins sooner can still leave the message out.
+**Fix.** That commit raises the generation, as the skip did. So members hear of both with their next heartbeat.
+A replay that began sooner still left the message out in 0.6. Now a member that seeks back over a skipped position delivers nothing until it has taken the news of a heartbeat that was sent after the seek. That costs such a seek up to 250 ms.
 
-**Test.** `PoisonMessageTest.aRunningMemberForgetsASkipWhenItsGroupDoes`.
+**Test.** `PoisonMessageTest.aRunningMemberForgetsASkipWhenItsGroupDoes`, with and without a wait before the seek.

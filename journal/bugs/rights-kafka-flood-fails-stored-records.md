@@ -38,4 +38,7 @@ In one run, two flooding librdkafka producers also kept their user's three HTTP 
 
 **What remains, and why no fix exists.** Java's producer fails a batch when `delivery.timeout.ms` has passed since its creation, even while the batch is under way. The request does not say when that is:
 a record's timestamp is the program's to choose, and the setting is not sent. So take two runs with the same bytes at the same times, in one of which the batch expires a moment after it was sent. The listener must
-treat both alike, and it must store the other one. Kafka has the same limit. The window is now one round trip and one commit, where it was the wait in line. `KafkaExpiryTest` is expected to fail.
+treat both alike, and it must store the other one. Kafka has the same limit. The window is now one round trip and one commit, where it was the wait in line.
+
+**A paused listener.** That proof does not cover a request which lies unread for all its own timeout, and an independent reading pointed that out. After a pause of that length, a listener now closes each connection that brings a send and has been silent for as long.
+A client that still means the send repeats it. `KafkaExpiryTest` fails without that. A send that came late in the pause is repeated needlessly, and one that expires sooner than its request's timeout is still stored.

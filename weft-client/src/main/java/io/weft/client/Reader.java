@@ -84,7 +84,7 @@ public final class Reader implements AutoCloseable {
                 membership != null && member.counts() ? new DeliveryCounts(home, inbox, owned, membership) : null;
         this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, counts, this::onLost);
         this.supply = new ReaderSource(home, options, delivery, membership, until);
-        this.seeker = new Seeker(delivery, supply);
+        this.seeker = new Seeker(delivery, supply, membership);
         this.reassigning = membership == null
                 ? null
                 : new Reassigning(home, options.group(), membership, delivery, supply, seeker, announcer);

@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.Membership;
 import io.weft.client.read.ReadFailure;
 import io.weft.protocol.feed.Slots;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class Seeker {
 
     private final Delivery delivery;
     private final ReaderSource supply;
+    private final @Nullable Membership membership;
     private final AssignedSlots owned;
     private final AcceptedLosses accepted;
     private long soughtPosition = NOWHERE;
@@ -37,7 +39,8 @@ final class Seeker {
         PAST_LOSS
     }
 
-    Seeker(Delivery delivery, ReaderSource supply) {
+    Seeker(Delivery delivery, ReaderSource supply, @Nullable Membership membership) {
+        this.membership = membership;
         this.delivery = delivery;
         this.supply = supply;
         this.owned = delivery.owned();
@@ -143,6 +146,9 @@ final class Seeker {
             owned.resume(moved, position, reached);
         } else {
             owned.seek(moved, position, reached);
+            if (membership != null) {
+                membership.doubtSkipsFrom(position, owned.skipped());
+            }
         }
         supply.subscribe(owned.lowest(), true);
     }

@@ -34,6 +34,7 @@ public final class ClusterLiveness {
     private volatile long logEnd;
     private volatile long tickedNs;
     private volatile long wokeNs = System.nanoTime();
+    private volatile long pausedNs;
     private volatile int ticksSincePause = SETTLING_TICKS;
     private volatile long settledEnd;
     private volatile boolean lost;
@@ -56,6 +57,12 @@ public final class ClusterLiveness {
     /** From any thread. Whether what is read or accepted now may have waited out a pause of this process. */
     boolean hasJustWoken() {
         return isLate() || ticksSincePause < SETTLING_TICKS;
+    }
+
+    /** From any thread. The length of the pause that what is read now may have waited out, or 0. */
+    long lastPauseNs() {
+        long lateNs = loop.nowNs() - tickedNs; // Read first, since a tick may come at any line.
+        return hasJustWoken() ? Math.max(lateNs, pausedNs) : 0;
     }
 
     /** From any thread. Whether this process has paused since a time, by {@link System#nanoTime}. */
@@ -92,6 +99,7 @@ public final class ClusterLiveness {
 
     private void tick() {
         ticksSincePause = isLate() && first.isDone() ? 0 : Math.min(SETTLING_TICKS, ticksSincePause + 1);
+        pausedNs = ticksSincePause == SETTLING_TICKS ? 0 : Math.max(pausedNs, loop.nowNs() - tickedNs);
         wokeNs = ticksSincePause == 0 ? System.nanoTime() : wokeNs;
         tickedNs = loop.nowNs();
         loop.schedule(Times.POLL_NS, this::tick);

@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -388,7 +389,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         if (closed || (skimming && !Apis.isUnawaited(request))) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
-            if (exchange.frame.pass() == null) {
+            if (peer.mayHaveGivenUp(produce)) {
+                return failedFuture(new IOException("its send may have timed out while this node was paused"));
+            } else if (exchange.frame.pass() == null) {
                 lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
             }
             CompletableFuture<ByteBuf> answered = producer.produce(peer.caller(exchange.header, principal), produce)

@@ -1,5 +1,7 @@
 package io.weft.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.Channel;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Software;
@@ -8,6 +10,7 @@ import io.weft.protocol.time.Times;
 import java.net.InetSocketAddress;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -47,6 +50,12 @@ final class Peer {
     /** When it last had all its requests answered, or else connected. */
     long quietNs() {
         return quietNs;
+    }
+
+    /** Whether a send may have lain unread for all its timeout, in a pause of this process. Its client then reports it as failed. */
+    boolean mayHaveGivenUp(ProduceRequestData send) {
+        long pauseNs = send.acks() == 0 || send.timeoutMs() <= 0 ? 0 : liveness.lastPauseNs();
+        return pauseNs > 0 && Math.min(pauseNs, System.nanoTime() - quietNs) >= MILLISECONDS.toNanos(send.timeoutMs());
     }
 
     void onRequest(AbstractRequest request) {

@@ -67,6 +67,10 @@ public final class AssignedSlots {
         skipped = positions;
     }
 
+    public long[] skipped() {
+        return skipped;
+    }
+
     public Pass pass() {
         return pass;
     }

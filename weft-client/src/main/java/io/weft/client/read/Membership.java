@@ -82,6 +82,10 @@ public final class Membership {
 
     private volatile long readScope = Principal.UNKNOWN_SCOPE;
     private volatile long[] skipped = {};
+    private volatile boolean isDoubting;
+    /** It belongs to the application's thread. */
+    private long doubtedNs;
+
     private boolean describing;
     private volatile boolean groupHasFinished;
 
@@ -133,7 +137,20 @@ public final class Membership {
      * repeats. It is the commit's fence that keeps the group's positions right.
      */
     public boolean hasLease() {
-        return leaseEndNs - loop.nowNs() > 0;
+        isDoubting = isDoubting && (leaseEndNs - timeoutNs - doubtedNs <= 0 || inbox.peekAssignment() != null);
+        return !isDoubting && !hasLapsed();
+    }
+
+    /** After a seek. A commit may have ended a skip that lies ahead now, so there is no lease until a later heartbeat's news is taken. */
+    public void doubtSkipsFrom(long position, long[] adopted) {
+        if (LongStream.concat(LongStream.of(skipped), LongStream.of(adopted)).anyMatch(skip -> skip >= position)) {
+            doubtedNs = loop.nowNs();
+            isDoubting = true;
+        }
+    }
+
+    private boolean hasLapsed() {
+        return leaseEndNs - loop.nowNs() <= 0;
     }
 
     /** Whether the group has committed all below the position at which this reader stops. Only a standby finds that out. */
@@ -396,9 +413,9 @@ public final class Membership {
             if (assignment != null && !assignment.slots().isEmpty()) {
                 groupHasFinished = false;
             }
-            boolean lapsed = !hasLease();
+            boolean lapsed = hasLapsed();
             leaseEndNs = sentNs + timeoutNs;
-            if (lapsed) {
+            if (lapsed || isDoubting) {
                 inbox.signal();
             }
         }
@@ -430,7 +447,7 @@ public final class Membership {
         Assignment lost = latest;
         if (failure.code() == Failure.Code.FENCED && lost != null) {
             latest = null;
-            dismissed = hasLease();
+            dismissed = !hasLapsed();
             member = newIdentity();
             reportedFinish = FinishMember.READING;
             inbox.assign(new Assignment(member, 0, Slots.NONE, Slots.NONE, lost.positions(), lost.since()));

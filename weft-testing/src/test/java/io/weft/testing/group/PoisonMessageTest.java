@@ -188,15 +188,16 @@ class PoisonMessageTest {
         assertThat(scene.cluster.await(groups.describeAsync("g")).skipped()).isEmpty();
     }
 
-    @Test
-    void aRunningMemberForgetsASkipWhenItsGroupDoes() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void aRunningMemberForgetsASkipWhenItsGroupDoes(int msBeforeSeek) {
         scene.publish(40);
         App app = member(builder -> builder).polling(false);
         scene.cluster.await(groups.skipAsync("g", POISON));
         scene.run(400);
         scene.awaitEnd(app.polling(true));
         scene.cluster.await(app.reader.commitAsync());
-        scene.run(400);
+        scene.run(msBeforeSeek);
         assertThat(app.positions()).isEqualTo(allBut(POISON));
 
         app.messages.clear();

@@ -9,15 +9,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Java's producer gives a record up between its send and its answer. */
+/** Java's producer gives a record up while its request lies in a paused listener. */
 @Timeout(120)
 class KafkaExpiryTest {
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/rights-kafka-flood-fails-stored-records.md",
-            withExceptions = AssertionError.class)
     void aRecordThatIsReportedAsFailedIsNotStored(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false);
                 KafkaProducer<String, String> producer =

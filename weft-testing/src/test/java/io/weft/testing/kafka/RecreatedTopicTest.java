@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A listener has taken a record for the last of five partitions, and it is ordered only once the topic's deletion has got somewhere. */
 class RecreatedTopicTest {
@@ -62,19 +63,21 @@ class RecreatedTopicTest {
     @Test
     void aListenerDoesNotAcknowledgeABatchThatWasHeldUpWhileItsTopicGotOtherPartitions() {
         SimListener listener = new SimListener(cluster, 2);
-        cluster.world()
-                .network()
-                .intercept(frame -> frame.type() == FrameType.BATCHES ? Verdict.DROP : Verdict.DELIVER);
-        CompletableFuture<Object> answer =
-                listener.connect(Software.JAVA).appendAsync("orders", 4, KafkaJsTest.batchOf(7, 0, "late"));
-        cluster.world().run(ofMillis(10));
-        delete();
-        create(2);
-        assertThat(answer).isNotDone();
-        cluster.world().network().intercept(frame -> Verdict.DELIVER);
 
-        assertThat(cluster.await(answer)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(sendWhileTopicShrinks(listener)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
         assertThat(listener.values("orders")).containsExactly("late");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-batch-lands-in-recreated-topic.md",
+            withExceptions = AssertionError.class)
+    void aBatchThatGetsThatErrorIsNotStored() {
+        SimListener listener = new SimListener(cluster, 2);
+
+        sendWhileTopicShrinks(listener);
+
+        assertThat(listener.values("orders")).isEmpty();
     }
 
     @Test
@@ -88,6 +91,20 @@ class RecreatedTopicTest {
 
         assertThat(producer.append("orders", 4, KafkaJsTest.batchOf(7, 1, "late")))
                 .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    }
+
+    private Object sendWhileTopicShrinks(SimListener listener) {
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.BATCHES ? Verdict.DROP : Verdict.DELIVER);
+        CompletableFuture<Object> answer =
+                listener.connect(Software.JAVA).appendAsync("orders", 4, KafkaJsTest.batchOf(7, 0, "late"));
+        cluster.world().run(ofMillis(10));
+        delete();
+        create(2);
+        assertThat(answer).isNotDone();
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        return cluster.await(answer);
     }
 
     private void delete() {
