@@ -56,13 +56,15 @@ final class GatherPolicy {
         }
     }
 
-    /** The node on whose root loop the shards belong, or null if they are to be spread. */
+    /** The node on whose root loop the shards belong, or null if they are to be spread.
+     * They are while a node is listed as slow, since it may have been their work that made it so. */
     @Nullable
     Member host(ClusterView view, int leader, int shards) {
         Member member = view.members().get(leader);
         boolean hasRoom = mostBytes > 0
                 && spreadPeriodsLeft == 0
                 && shards <= MOST_SHARDS
+                && SlowNodes.in(view).nodes().isEmpty()
                 && view.members().size() <= MOST_MEMBERS;
         return hasRoom && SlowNodes.shardTakers(view).contains(member) ? member : null;
     }

@@ -1,5 +1,9 @@
 package io.weft.testing.root;
 
+import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.protocol.front.Status;
+import java.util.function.Predicate;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +117,24 @@ class RemediesTest {
 
         cluster.world.network().slow(cluster.machine(leader), ofMillis(60));
         cluster.await("the lead moves", ofSeconds(4), () -> cluster.view().leader() != leader);
+    }
+
+    /** Their work may have been what made the last leader slow. */
+    @Test
+    void shardsAreNotGatheredOnTheNextLeaderWhileTheLastIsListedAsSlow() {
+        SimCluster small = new SimCluster(1, 1).start();
+        SimLoad load = new SimLoad(small);
+        Predicate<Status.Report> isGathered =
+                status -> status.shards().stream().allMatch(shard -> shard.node() == status.rootLeader());
+        int first = small.awaitStatus("the shards are gathered", isGathered).rootLeader();
+
+        small.world().network().slow(small.machine(first), ofMillis(30));
+        small.world().run(ofSeconds(7));
+        assertThat(small.status()).matches(status -> status.rootLeader() != first).matches(isGathered.negate());
+
+        small.world().network().heal();
+        small.awaitStatus("they are gathered again", isGathered);
+        load.finish();
     }
 
     @Test
