@@ -153,7 +153,7 @@ final class SimConnection implements Connection {
         if (closed) {
             return;
         }
-        chargeFrame(body.length);
+        chargeFrame(body);
         SimMachine to = peer().machine;
         SimNetwork.Verdict verdict =
                 world.network().judge(new SimNetwork.Frame(machine, to, service, type, Unpooled.wrappedBuffer(body)));
@@ -174,9 +174,9 @@ final class SimConnection implements Connection {
     }
 
     /** For sending or receiving. */
-    void chargeFrame(int bytes) {
+    void chargeFrame(byte[] body) {
         if (machine.cores() != null && peer().machine != machine) {
-            world.work(costs -> costs.ofFrame(service, bytes));
+            world.work(costs -> costs.ofFrame(service, world.weigh(body)));
         }
     }
 

@@ -234,7 +234,7 @@ final class SimInbox {
             Packet packet = incoming.remove();
             incomingBytes -= packet.body.length;
             receivedBytes += packet.endOffset == 0 ? HEADER_BYTES + packet.body.length : 0;
-            owner.chargeFrame(packet.body.length);
+            owner.chargeFrame(packet.body);
             begun = false;
             trickling.remove(packet.body);
             if (packet.end != null) {

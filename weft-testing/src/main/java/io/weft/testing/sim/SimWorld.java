@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class SimWorld {
     private final SimNetwork network = new SimNetwork(this);
     private final Map<String, SimObjectStore> objectStores = new TreeMap<>();
     private final Stopwatch stopwatch = new Stopwatch();
+    private ToIntFunction<byte[]> weigher = body -> body.length;
     private long nowNs;
     private long eventCount;
     private @Nullable SimLoop running;
@@ -131,6 +133,15 @@ public final class SimWorld {
         if (running != null) {
             running.work(cost);
         }
+    }
+
+    /** Has the work on a frame charged for so many bytes as its body stands for, in a test whose messages are scaled down. */
+    public void weighFrames(ToIntFunction<byte[]> bytesOfBody) {
+        weigher = bytesOfBody;
+    }
+
+    int weigh(byte[] body) {
+        return weigher.applyAsInt(body);
     }
 
     /** What tasks really took, on machines whose costs are {@linkplain WorkCosts#measured measured}. */

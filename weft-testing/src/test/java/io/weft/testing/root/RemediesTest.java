@@ -1,19 +1,19 @@
 package io.weft.testing.root;
 
-import io.weft.testing.cluster.SimLoad;
-import io.weft.testing.cluster.SimCluster;
-import io.weft.protocol.front.Status;
-import java.util.function.Predicate;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.view.Member;
+import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.cluster.SimLoad;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The leader's remedies come in rounds, which take longer in a large cluster, and it grows patient when they are in vain. */
@@ -130,7 +130,9 @@ class RemediesTest {
 
         small.world().network().slow(small.machine(first), ofMillis(30));
         small.world().run(ofSeconds(7));
-        assertThat(small.status()).matches(status -> status.rootLeader() != first).matches(isGathered.negate());
+        assertThat(small.status())
+                .matches(status -> status.rootLeader() != first)
+                .matches(isGathered.negate());
 
         small.world().network().heal();
         small.awaitStatus("they are gathered again", isGathered);

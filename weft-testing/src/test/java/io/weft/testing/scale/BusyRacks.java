@@ -30,16 +30,15 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * Brokers of one core in racks, whose work takes time, beside five voters and some sequencers of four cores. Each broker takes 75 batches a second. A
- * batch of 512 bytes stands for one of 64 KiB: it costs a broker as much, and a segment holds as many.
+ * Brokers of one core in racks, whose work takes time, beside five voters and some sequencers of four cores. Each broker takes 75
+ * {@link StandIns} a second, and a segment holds as many as it would of real batches under a {@code retention.bytes} of 1 GiB.
  */
 final class BusyRacks {
     private static final int BATCHES_PER_S_FOR_A_BROKER = 75;
-    private static final int BATCH_BYTES = 512;
     private static final int BROKERS_FOR_A_CLIENT = 12;
     private static final int PUBLISHERS_FOR_A_CLIENT = 400;
     /** With it a broker is about 70% busy. */
-    private static final long BROKERS_KIB_NS = 1_800_000;
+    private static final long BROKERS_KIB_NS = 20_500;
 
     private static final Duration POLL_PAUSE = ofMillis(10);
 
@@ -77,7 +76,7 @@ final class BusyRacks {
                 .set("shard.gather.batches", "0")
                 .set("shard.checkpoint.time", "10s")
                 .set("segment.bytes", "128MiB")
-                .set("retention.bytes", "8MiB")
+                .set("retention.bytes", "1536KiB")
                 .set("ring.bytes", "256KiB")
                 .set("index.cache.bytes", "16MiB")
                 .set("index.page.spans", "256")
@@ -94,6 +93,7 @@ final class BusyRacks {
         cluster.onEachRoot(root -> roots.add(root.state()));
         world.network().setDelay(ofMillis(1));
         world.network().intercept(Weights::zero);
+        world.weighFrames(StandIns::bytesOf);
     }
 
     private List<SimMachine> add(String role, int count) {
@@ -121,6 +121,16 @@ final class BusyRacks {
         brokers.forEach(machine -> machine.limitCores(1, costs.withKibNs(BROKERS_KIB_NS)));
         Stream.concat(voters.stream(), sequencers.stream()).forEach(machine -> machine.limitCores(4, costs));
         share = 1;
+    }
+
+    /** From now on, so many times a second some broker does not run for 150 to 1,000 ms, as on rented machines. */
+    void keepPausingBrokers(double perS) {
+        world.after(ofNanos((long) (world.random().nextExponential() * 1e9 / perS)), () -> {
+            SimMachine broker = brokers.get(world.random().nextInt(brokers.size()));
+            broker.pause();
+            world.after(ofMillis(150 + (long) (850 * Math.pow(world.random().nextDouble(), 3))), broker::resume);
+            keepPausingBrokers(perS);
+        });
     }
 
     void setShare(double ofFullLoad) {
@@ -228,7 +238,7 @@ final class BusyRacks {
         }
 
         void send() {
-            assertThat(publisher.tryPublish(batch.add(topic, null, new byte[BATCH_BYTES]), this))
+            assertThat(publisher.tryPublish(batch.add(topic, null, StandIns.value(world.nowNs())), this))
                     .isTrue();
             sentNs.enqueue(world.nowNs());
             sent++;

@@ -23,6 +23,7 @@ public final class LostRackBenchmark {
         BusyRacks racks = new BusyRacks(Long.getLong("weft.seed", 1), Integer.parseInt(args[args.length - 1]), 20);
         racks.start(WorkCosts.USUAL.withMeasured(MEASURED));
         racks.setShare(Double.parseDouble(System.getProperty("weft.share", "1")));
+        racks.keepPausingBrokers(racks.brokers.size() / 100.0);
         run(racks, "steady", 8);
         racks.rack().forEach(FAULT);
         long rackMs = run(racks, "a rack is lost", 16);

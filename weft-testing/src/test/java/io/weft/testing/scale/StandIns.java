@@ -82,7 +82,7 @@ final class StandIns implements Function<Frame, Verdict> {
         if (frame.from() == frame.to()) {
             return Verdict.DELIVER;
         }
-        long size = PACKET_BYTES + body.readableBytes() + (long) marks(body.array()) * BATCH_BYTES;
+        long size = PACKET_BYTES + (long) bytesOf(body.array());
         long outNs = of(frame.from()).pass(OUT, frame.service(), size, world.nowNs());
         long inNs = of(frame.to()).pass(IN, frame.service(), size, world.nowNs());
         return Verdict.delay(Duration.ofNanos(Math.max(outNs, inNs)));
@@ -102,6 +102,11 @@ final class StandIns implements Function<Frame, Verdict> {
                         small.batchesPerS(),
                         small.rack(),
                         small.delayNs()));
+    }
+
+    /** How many a frame's body stands for. */
+    static int bytesOf(byte[] body) {
+        return body.length + marks(body) * BATCH_BYTES;
     }
 
     private static int marks(byte[] bytes) {
