@@ -37,6 +37,7 @@ The first two rows asserted [the aborts that lost data](bugs/report-spring-skips
 | Tests that expected the first position after a restore or a recovery of voters, in `AdoptionTest`, `ArchiveRecoveryTest`, `BackupTest`, `CaughtUpOffsetsTest`, `RecoveryCommandsTest`, `HistoryTest`, `KafkaRollbackTest`, `LossRecoveryTest`, `RecoveredIndexTest`, `RollbackTest`, `StaleRootTest`, `StoredCluster`, `TwoTimelinesTest` and `VoterChangesTest` | The log now goes on [after a hole](bugs/bare-kafka-offset-reads-another-history.md). They expect the same numbers less that hole, which they take from the status | Not yet read |
 | The audit's readers after a recovery or a restore | They must get the same messages. The end of those is now the status's start plus its `messages`, since its `end` lies beyond the hole | Not yet read |
 | `RecordDeletionTest.emptyingACompactedTopicDoesNotWaitForItsLag`, an expected failure | It now passes. It reads at once, where it waited 45 s, and also has an empty partition and a call for each | Not yet read |
+| `RecoveryCommandsTest.withEveryDiskLostThePlanNamesTheLossAndATrimOfAllGoesOn` | A plan no longer states the log's length, which counted holes. The test checks the two positions from which it followed | Not yet read |
 
 ## Forced trims of kept topics
 

@@ -118,7 +118,7 @@ class RecoveryCommandsTest {
 
             loseDisks(cluster);
             Cli.Ran plan = weft.run("admin recover").expect(2);
-            assertThat(plan.out()).contains("gives up 2 of the 2 messages", "positions 3 to 4");
+            assertThat(plan.out()).contains("gives up 2 of the messages from position 3 to 5", "positions 3 to 4");
             assertThat(weft.run("admin recover --accept-data-loss --plan 0")
                             .expect(1)
                             .err())
