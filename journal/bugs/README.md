@@ -37,6 +37,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if its client repeats no refused call |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-batch-lands-in-recreated-topic](kafka-batch-lands-in-recreated-topic.md) | A Kafka batch that races its topic's re-creation gets an error, yet is read in another partition |
+| [tools-forced-trim-hides-compacted-topic-from-kafka](tools-forced-trim-hides-compacted-topic-from-kafka.md) | After a forced trim's loss, new Kafka consumers of a kept topic begin after it |
 | [kafka-transactional-send-told-low-offset](kafka-transactional-send-told-low-offset.md) | A send in a Kafka transaction is told too low an offset if its partition is shared |
 | [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |

@@ -13,6 +13,6 @@ Found by a review of the project's own records: in one run, 611 of 11,379 kept r
 **Cost and limits.** The earliest offset stays after the loss, so a new consumer must seek to the older records. It sends the same fetches as one that was behind. If the earliest offset were lower, either that one would pass the loss untold, or a reset would read the older records for ever.
 
 One way has not been tried: give the lower offset as the earliest, and let a connection pass the loss if it has listed that offset and then fetched from it. Any other is told, and its reset then ends after one pass.
-It changes the earliest offset for lag, deletions and every rule in `LastLoss`, and a client that lists and fetches on different connections would never get past.
+But a tool that resets a group to the earliest offset lists it on another connection. That group would come to the loss, be reset to the end by default, and skip all that is kept after it, which is worse.
 
 A file that release 0.4 has joined across a loss is read through with no error.

@@ -10,4 +10,4 @@
 
 **Cost.** One or two lookups for each kept topic. They run beside the sample that a forced trim already waits for, with the same patience. It needs format 7, and earlier forced trims are not mended.
 
-**What remains.** After a real loss, or with a stuck indexer, the earliest offset still lies [after the loss](forced-trim-hides-older-files-from-kafka.md).
+**What remains.** After a real loss, or with a stuck indexer, the earliest offset still lies [after the loss](forced-trim-hides-older-files-from-kafka.md). `ForcedTrimOfKeptTopicsTest.aNewKafkaConsumerGetsWhatIsKeptBeforeALoss` is expected to fail.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced trim takes from a kept topic only the messages that no file of the archive has. */
 class ForcedTrimOfKeptTopicsTest {
@@ -245,6 +246,22 @@ class ForcedTrimOfKeptTopicsTest {
             log.world.run(Duration.ofMillis(100));
             assertThat(reader.poll(Duration.ZERO)).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/tools-forced-trim-hides-compacted-topic-from-kafka.md",
+            withExceptions = AssertionError.class)
+    void aNewKafkaConsumerGetsWhatIsKeptBeforeALoss() {
+        archiveHundred();
+        log.world.objectStore().refuse(AWAY);
+        log.publish("audit", 20);
+        forceTrim(120);
+        log.world.objectStore().refuse(null);
+        log.cluster.awaitStatus("the log's start has followed", report -> report.start() == 120);
+
+        assertThat(consumeFromEarliest("audit"))
+                .isEqualTo(positions(log.sent("audit").subList(0, 100)));
     }
 
     private void archiveTable(boolean hasObjectStore) {
