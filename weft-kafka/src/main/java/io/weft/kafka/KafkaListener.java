@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
@@ -23,7 +22,7 @@ import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.PendingHandshakes;
 import io.weft.protocol.net.netty.Sockets;
-import io.weft.protocol.net.netty.Tls;
+import io.weft.protocol.net.netty.TlsAcceptor;
 import io.weft.protocol.quota.Accounts;
 import io.weft.protocol.time.Times;
 import java.io.IOException;
@@ -169,12 +168,11 @@ public final class KafkaListener {
         nextLane = (nextLane + 1) % lanes.size();
         Sockets.tune(channel);
         Sockets.showProgress(channel);
-        SslContext context = options.tls();
-        SslHandler tls = context == null ? null : Tls.accepting(context);
+        SslContext tls = options.tls();
         if (tls != null) {
-            channel.pipeline().addLast(tls);
+            channel.pipeline().addLast(new TlsAcceptor(tls, options.clients()));
         }
-        Login login = new Login(channel, lane.loop(), options.gate(), tls, user -> seat(channel, user));
+        Login login = new Login(channel, lane.loop(), options.gate(), tls != null, user -> seat(channel, user));
         channel.pipeline().addLast(new ConnectedClient(channel, lane, writers, login));
         lane.loop().eventLoop().register(channel);
         handshakes.enter(channel);

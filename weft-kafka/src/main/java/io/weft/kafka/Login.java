@@ -5,18 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Hello;
+import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.wire.Failure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import javax.net.ssl.SSLSession;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -36,7 +35,7 @@ final class Login {
     private final Channel channel;
     private final Loop loop;
     private final Gate gate;
-    private final @Nullable SslHandler tls;
+    private final boolean isSecure;
     private final Predicate<Principal> takeSeat;
     private @Nullable Principal principal;
     private @Nullable CompletableFuture<Principal> byCertificate;
@@ -44,12 +43,12 @@ final class Login {
     private boolean bare;
 
     /** {@code takeSeat} counts the connection as a client's, or returns false if there is no room for it. */
-    Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls, Predicate<Principal> takeSeat) {
+    Login(Channel channel, Loop loop, Gate gate, boolean isSecure, Predicate<Principal> takeSeat) {
         this.takeSeat = takeSeat;
         this.channel = channel;
         this.loop = loop;
         this.gate = gate;
-        this.tls = tls;
+        this.isSecure = isSecure;
     }
 
     /** Until then it counts for nothing, whatever certificate it has shown. */
@@ -63,7 +62,7 @@ final class Login {
     }
 
     boolean needsCredentials() {
-        return tls != null;
+        return isSecure;
     }
 
     /** Who it is. One that has given no token by now is judged by its certificate, and closed if that fails. */
@@ -80,7 +79,7 @@ final class Login {
     /** A token is never invited without TLS. */
     SaslHandshakeResponseData handshake(SaslHandshakeRequest request) {
         Errors error = Errors.NONE;
-        if (tls == null || !request.data().mechanism().equals(PLAIN)) {
+        if (!isSecure || !request.data().mechanism().equals(PLAIN)) {
             error = Errors.UNSUPPORTED_SASL_MECHANISM;
         } else if (principal != null) {
             error = Errors.ILLEGAL_SASL_STATE;
@@ -89,7 +88,7 @@ final class Login {
         bare = request.version() == 0;
         return new SaslHandshakeResponseData()
                 .setErrorCode(error.code())
-                .setMechanisms(tls == null ? List.of() : List.of(PLAIN));
+                .setMechanisms(isSecure ? List.of(PLAIN) : List.of());
     }
 
     /** After version 0 of the handshake, the next frame is the credentials and no request. */
@@ -119,8 +118,7 @@ final class Login {
     /** Clients give up after a failed login, so one that cannot be checked now closes the connection instead. */
     private CompletableFuture<Principal> check(String token) {
         CompletableFuture<Principal> decided = new CompletableFuture<>();
-        SSLSession session = tls == null ? null : tls.engine().getSession();
-        gate.check(new Hello("", Service.FRONT, 0, token), session, new Gate.Visitor() {
+        gate.check(new Hello("", Service.FRONT, 0, token), Tls.sessionOf(channel), new Gate.Visitor() {
             @Override
             public void admit(Principal admitted) {
                 loop.execute(() -> {

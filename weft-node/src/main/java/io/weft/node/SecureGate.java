@@ -4,6 +4,7 @@ import io.weft.core.access.Authenticator;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Hello;
+import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import javax.naming.InvalidNameException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The gate of a node with security. A node's certificate gives every right, until its key is revoked. Anyone else must be a user. */
 public final class SecureGate implements Gate {
     /** The organizational unit that marks a certificate as a node's. */
-    public static final String NODE_UNIT = "weft-node";
+    public static final String NODE_UNIT = Tls.NODE_UNIT;
 
     static final Failure REVOKED = denied("this certificate's key was revoked, as when its node is removed or gets"
             + " another key. Get a new one with `weft certificate`");

@@ -22,10 +22,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslHandler;
 import io.weft.node.watch.Answer;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.netty.Tls;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -99,8 +99,7 @@ final class Exchange {
 
     @Nullable
     SSLSession tls() {
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
-        return tls == null ? null : tls.engine().getSession();
+        return Tls.sessionOf(channel);
     }
 
     /** The answer names that history, and each further step checks it first. */

@@ -25,7 +25,13 @@ public final class ConnectionLimit {
     private static final int TLS_BYTES = 48 << 10;
     private static final int MOST_FOR_ADMINS = 32;
 
+    /** So a crowd that connects leaves half of the processors to those that have. */
+    private static final int HANDSHAKE_THREADS =
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
     private final NodeConnectionLimit nodes = new NodeConnectionLimit();
+    private final HandshakeQueue nodeHandshakes = new HandshakeQueue("tls-nodes", HANDSHAKE_THREADS, false);
+    private final HandshakeQueue clientHandshakes = new HandshakeQueue("tls-clients", HANDSHAKE_THREADS, true);
     private final int maxClients;
     private final MemoryShare memory;
     private final int bytesEach;
@@ -78,6 +84,7 @@ public final class ConnectionLimit {
                     Failure.Code.UNAVAILABLE,
                     "this node's last connections are for users who have few. Close some, or use another");
         }
+        clientHandshakes.onAdmitted();
         clients.incrementAndGet();
         byUser.merge(user.id(), 1, Integer::sum);
         memory.take(bytesEach);
@@ -89,6 +96,10 @@ public final class ConnectionLimit {
         clients.decrementAndGet();
         byUser.computeIfPresent(user.id(), (id, open) -> open == 1 ? null : open - 1);
         memory.giveBack(bytesEach);
+    }
+
+    HandshakeQueue handshakesOf(boolean isNode) {
+        return isNode ? nodeHandshakes : clientHandshakes;
     }
 
     void addGreeting(int change) {

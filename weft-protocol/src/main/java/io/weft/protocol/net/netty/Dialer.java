@@ -23,6 +23,13 @@ final class Dialer {
         if (refusal != null) {
             return LocalConnection.failed(loop, receiver, refusal);
         }
+        boolean isNode = !credentials.clusterId().isEmpty();
+        Channel begun = isNode ? loop.unfinishedDials().take(endpoint.address()) : null;
+        if (begun != null) {
+            SocketConnection connection = attach(loop, begun, endpoint, credentials, receiver);
+            greet(loop, connection, endpoint, credentials);
+            return connection;
+        }
         InetSocketAddress address;
         Channel channel;
         try {
@@ -44,20 +51,17 @@ final class Dialer {
                     loop.transport().secured(channel);
                 }
             });
+            if (isNode) {
+                loop.unfinishedDials().watch(endpoint.address(), channel);
+            }
         }
-        SocketConnection connection = new SocketConnection(loop, channel, endpoint.address(), Principal.TRUSTED);
-        connection.setReceiver(receiver);
-        connection.show(credentials);
-        channel.pipeline().addLast(connection);
+        SocketConnection connection = attach(loop, channel, endpoint, credentials, receiver);
         Throwable notRegistered = loop.eventLoop().register(channel).cause();
         if (notRegistered != null) {
             connection.fail(notRegistered);
             return connection;
         }
-        connection.sayHello(
-                endpoint,
-                new Hello(credentials.clusterId(), endpoint.service(), endpoint.lane(), credentials.token()),
-                loop.transport().historyGate().expectedAt(endpoint));
+        greet(loop, connection, endpoint, credentials);
         if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
             connect(channel, connection, Addresses.resolve(address));
         } else {
@@ -67,6 +71,22 @@ final class Dialer {
                     .thenAcceptAsync(found -> connectToAny(loop, channel, connection, found), loop);
         }
         return connection;
+    }
+
+    private static SocketConnection attach(
+            NettyLoop loop, Channel channel, Endpoint endpoint, Credentials credentials, Receiver receiver) {
+        SocketConnection connection = new SocketConnection(loop, channel, endpoint.address(), Principal.TRUSTED);
+        connection.setReceiver(receiver);
+        connection.show(credentials);
+        channel.pipeline().addLast(connection);
+        return connection;
+    }
+
+    private static void greet(NettyLoop loop, SocketConnection connection, Endpoint endpoint, Credentials credentials) {
+        connection.sayHello(
+                endpoint,
+                new Hello(credentials.clusterId(), endpoint.service(), endpoint.lane(), credentials.token()),
+                loop.transport().historyGate().expectedAt(endpoint));
     }
 
     /** A socket gets one try, and this one has frames waiting. So others find the address for it. */

@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.HistoryGate;
@@ -36,7 +35,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     private final Channel channel;
     private final Loop.Timer timeout;
     private @Nullable ByteBuf early;
-    private @Nullable SslHandler tls;
+    private boolean isSecure;
     private @Nullable Hello hello;
     private Greeting peer = new Greeting(0, History.NONE);
     /** Set once the socket is on its way to a lane. From then on only that lane's loop touches this object's state. */
@@ -67,7 +66,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         if (early == null && bytes.isReadable() && startsHttp(context, bytes)) {
             return;
         }
-        if (early == null && tls == null && bytes.isReadable() && startsTls(bytes)) {
+        if (early == null && !isSecure && bytes.isReadable() && startsTls(bytes)) {
             return;
         }
         ByteBuf all = early == null ? Transport.ALLOCATOR.directBuffer(bytes.readableBytes()) : early;
@@ -152,8 +151,10 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             return false;
         }
         if (first.getByte(first.readerIndex()) == TLS_HANDSHAKE_RECORD) {
-            tls = Tls.accepting(context);
-            channel.pipeline().addFirst(tls).fireChannelRead(first);
+            isSecure = true;
+            channel.pipeline()
+                    .addFirst(new TlsAcceptor(context, listener.options().clients()))
+                    .fireChannelRead(first);
         } else {
             first.release();
             turnAway(
@@ -170,13 +171,13 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         int length = bytes.getInt(0);
         boolean isFramed =
                 length > 0 && length <= Hello.MAX_BYTES && bytes.getByte(Integer.BYTES) == FrameType.HELLO.ordinal();
-        isDamaged = tls == null && !isFramed && Hello.hasMagic(bytes, HEADER_BYTES);
+        isDamaged = !isSecure && !isFramed && Hello.hasMagic(bytes, HEADER_BYTES);
         MalformedException.require(isFramed, "not Weft's protocol");
         if (bytes.readableBytes() < Integer.BYTES + length) {
             return;
         }
         ByteBuf body = bytes.skipBytes(HEADER_BYTES).readSlice(length - 1);
-        isDamaged = tls == null && !new Checksums().strip(FrameType.HELLO, body);
+        isDamaged = !isSecure && !new Checksums().strip(FrameType.HELLO, body);
         Hello greeting = Hello.read(body);
         peer = Greeting.read(body);
         if (peer.isTooOld(body) && (!isDamaged || peer.sendsNoChecksums())) {
@@ -193,9 +194,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         boolean mayOmit =
                 greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
         if (mayOmit || greeting.clusterId().equals(ours)) {
-            listener.options()
-                    .gate()
-                    .check(greeting, tls == null ? null : tls.engine().getSession(), this);
+            listener.options().gate().check(greeting, Tls.sessionOf(channel), this);
         } else {
             turnAway(
                     Failure.Code.DENIED,

@@ -49,6 +49,7 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Slab slab = new Slab();
+    private final UnfinishedDials unfinishedDials = new UnfinishedDials();
     private final Interludes interludes = new Interludes(this::finishWork);
     private volatile @Nullable Runnable onLent;
     private boolean endingTurn;
@@ -234,6 +235,10 @@ public final class NettyLoop implements Loop {
     public void pollInLongTurns(Runnable poll) {
         requireCurrent();
         interludes.add(poll);
+    }
+
+    UnfinishedDials unfinishedDials() {
+        return unfinishedDials;
     }
 
     Slab slab() {

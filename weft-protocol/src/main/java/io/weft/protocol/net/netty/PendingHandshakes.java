@@ -10,7 +10,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The sockets of one port that have yet to say who they are. They take no client's place. A few are let in beyond the limit on
- * clients. When those are in use too, the port stops accepting, and any socket that has been here for a second is closed.
+ * clients. When those are in use too, the oldest is closed that has been here for a second, or is a client's that waits for its TLS
+ * handshake. Only while there is none does the port stop accepting, since other nodes then wait in the kernel behind any crowd.
  */
 public final class PendingHandshakes {
     /** How many sockets may be here, however many clients there are. */
@@ -78,13 +79,16 @@ public final class PendingHandshakes {
 
     private void makeRoom() {
         if (!hasRoom()) {
-            Map.Entry<Channel, Guest> oldest = sockets.entrySet().iterator().next();
-            if (loop.nowNs() - oldest.getValue().sinceNs > STAY_NS) {
-                Channel socket = oldest.getKey();
-                leave(socket);
-                // TLS would wait to say goodbye.
-                socket.eventLoop().execute(() -> socket.unsafe().close(socket.voidPromise()));
-            }
+            sockets.entrySet().stream()
+                    .filter(guest ->
+                            loop.nowNs() - guest.getValue().sinceNs > STAY_NS || TlsAcceptor.awaitsTurn(guest.getKey()))
+                    .findFirst()
+                    .map(Map.Entry::getKey)
+                    .ifPresent(socket -> {
+                        leave(socket);
+                        // TLS would wait to say goodbye.
+                        socket.eventLoop().execute(() -> socket.unsafe().close(socket.voidPromise()));
+                    });
         }
         crowded = !hasRoom() || paused.getAsBoolean();
         port.config().setAutoRead(!crowded);

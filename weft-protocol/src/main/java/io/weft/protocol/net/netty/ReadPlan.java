@@ -13,7 +13,10 @@ final class ReadPlan implements RecvByteBufAllocator, RecvByteBufAllocator.Exten
     /** What was read is passed on at the end of the turn, so a long turn leaves the next hop idle. */
     private static final int BYTES_PER_TURN = 512 << 10;
 
-    private Supplier<ByteBuf> targets = () -> Transport.ALLOCATOR.directBuffer(Hello.MAX_BYTES);
+    /** For a socket that no connection reads. */
+    static final Supplier<ByteBuf> SMALL = () -> Transport.ALLOCATOR.directBuffer(Hello.MAX_BYTES);
+
+    private Supplier<ByteBuf> targets = SMALL;
     private @Nullable ChannelConfig config;
     private int attemptedBytes;
     private int lastBytes;

@@ -34,7 +34,7 @@ final class TlsHandler extends SslHandler {
         });
     }
 
-    void decryptInto(Supplier<ByteBuf> targets) {
+    void decryptInto(@Nullable Supplier<ByteBuf> targets) {
         this.targets = targets;
     }
 
