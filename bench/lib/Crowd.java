@@ -3,6 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.client.WeftBuilder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,7 +58,7 @@ public final class Crowd {
         name = args[2];
         servers = args[3];
         ca = Path.of(args[4]);
-        token = Files.readString(Path.of(args[5])).strip();
+        token = Files.exists(ca) ? Files.readString(Path.of(args[5])).strip() : "";
     }
 
     public static void main(String[] args) throws Exception {
@@ -102,7 +103,8 @@ public final class Crowd {
     }
 
     private Weft connect() {
-        return Weft.builder(servers).threads(1).token(ca, token).connect();
+        WeftBuilder builder = Weft.builder(servers).threads(1);
+        return (token.isEmpty() ? builder : builder.token(ca, token)).connect();
     }
 
     private void publish(int index) throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.OpenSslSessionContext;
@@ -19,6 +20,7 @@ import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
+import io.weft.protocol.net.netty.Pem;
 import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.net.netty.Transport;
 import java.io.IOException;
@@ -26,8 +28,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,6 +43,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -148,6 +156,41 @@ class HandshakeCrowdTest {
                 .isEqualTo(2);
         assertThat(shownKeys).hasSize(3).containsOnly(KeyId.of(folder.resolve("user.pem")));
         assertThat(nodeKeys).hasSize(3).containsOnly(KeyId.of(folder.resolve("node.pem")));
+    }
+
+    @Test
+    void aTicketDoesNotOutlastItsCertificate() throws Exception {
+        listen(10_000);
+        NettyLoop loop;
+        long endMs;
+        long lifeMs = 1_000;
+        do {
+            lifeMs *= 2;
+            endMs = System.currentTimeMillis() + lifeMs;
+            endUsersCertificate(endMs);
+            loop = dialer("", "user");
+        } while (echo(loop, Service.FRONT, 1).exceptionally(tooSlow -> 0).get() == 0);
+        Thread.sleep(Math.max(0, endMs + 1 - System.currentTimeMillis()));
+
+        assertThatThrownBy(echo(loop, Service.FRONT, 2)::get).hasCauseInstanceOf(IOException.class);
+        assertThat(heard).containsExactly(1);
+    }
+
+    private void endUsersCertificate(long endMs) throws Exception {
+        X509Certificate old = KeyId.read(folder.resolve("user.pem"));
+        byte[] next = new JcaX509v3CertificateBuilder(
+                        old.getIssuerX500Principal(),
+                        old.getSerialNumber(),
+                        old.getNotBefore(),
+                        new Date(endMs),
+                        old.getSubjectX500Principal(),
+                        old.getPublicKey())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(Pem.key(folder.resolve("ca.key"))))
+                .getEncoded();
+        Files.writeString(
+                folder.resolve("user.pem"),
+                "-----BEGIN CERTIFICATE-----\n" + Base64.getMimeEncoder().encodeToString(next)
+                        + "\n-----END CERTIFICATE-----\n");
     }
 
     /** Sockets that have sent their first record, of which one is on each of the clients' threads. */

@@ -243,6 +243,11 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         Failure refusal = nodes.admit(service, greeting.lane(), end, loop.nowNs());
         if (refusal == null) {
             whenGone(() -> nodes.onClosed(service, end));
+            // A node of an earlier release does not say what it is, and so has come with the clients.
+            listener.options()
+                    .clients()
+                    .handshakesOf(peer.release() >= Tls.HINTING_RELEASE)
+                    .onAdmitted();
         }
         return refusal;
     }

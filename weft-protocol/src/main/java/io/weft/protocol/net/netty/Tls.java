@@ -36,6 +36,8 @@ public final class Tls {
      */
     private static final String NODE_HINT = "weft/node";
 
+    static final int HINTING_RELEASE = 7;
+
     private static final ApplicationProtocolConfig OFFER_OF_NODES = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,
             ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
