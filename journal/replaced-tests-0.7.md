@@ -93,6 +93,7 @@ These asserted that a new reader gets a key's older value with no error, which i
 | Test | What changed, and why | Verdict |
 | --- | --- | --- |
 | `DroppedSuccessorsTest.whatRelease05HasDroppedIsFoundInTheLog` and `onceTheLogIsTrimmedNothingSaysWhichKeyWasHidden` | Where the log has trimmed the hidden message, a reader from the start must be told. The same messages as before are then asked of a reader that accepts that | Not read yet |
+| `ClusterContents`, for `StoredArchiveTest` | In the stored clusters that had a forced trim, its readers accept this one notice. They must then get the same messages as before | Not read yet |
 | `DroppedSuccessorsTest.theOlderValueGoesEvenThen`, which was expected to fail | Replaced by `aNewReaderIsToldThen`. It asked for an empty topic, which the test beside it shows to be impossible | Not read yet |
 
 In both clients' tests, the scripted nodes of "messages of lost keys are not handed out" and "a read to the end asks for more than a page" now send `Weft-History`, as real ones do. Their assertions are the same.

@@ -21,10 +21,12 @@ Only the last was built.
 
 ## The rule
 
-`KeptTopic.staleTo` is the position below which a value may have a lost successor. It lapses once compaction or a floor has removed all that lies below, so writing the keys again mends the topic.
+`KeptTopic.staleTo` is the position below which a value may have a lost successor. A cleaning sets it only if the files' counts show that they have dropped a hidden message. It lapses once compaction or a floor has removed all that lies below, so writing the keys again mends the topic.
 
 Acceptance is one more mark among a reader's `PassedFloors`, so bookmarks and groups keep it with no new format. The server lists it with all that is gone. The client leaves it out when a reader or a group only asks for the start or a time.
 So every way of accepting a loss that exists accepts this one: `seek(e.start())`, `kept:POSITION`, `accept_loss` and `on_loss`.
+
+A first version told readers whenever the log had trimmed a hidden range. `SplitKeysAfterUpgradeTest` showed that to be false where the files still have the hidden messages.
 
 ## The cost
 

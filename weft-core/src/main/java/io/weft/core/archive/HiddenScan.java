@@ -1,5 +1,8 @@
 package io.weft.core.archive;
 
+import io.weft.protocol.topicindex.Place;
+import io.weft.core.archive.file.TopicPage;
+import io.weft.core.archive.file.ArchiveFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.read.ReadChunk;
@@ -26,8 +29,9 @@ final class HiddenScan {
     private final Topic topic;
     private final HiddenKeys keys;
     private final BatchReader batch = new BatchReader();
+    private long unseenTo;
 
-    /** @param unseenTo the end of the hidden messages that the log no longer has, or 0 */
+    /** @param unseenTo the end of the hidden messages that neither the files nor the log have, or 0 */
     record Found(HiddenKeys keys, long unseenTo) {}
 
     private HiddenScan(Job job, Topic topic, long bytes) {
@@ -37,23 +41,44 @@ final class HiddenScan {
     }
 
     /** Stops early if the keys need more than so many bytes. */
-    static CompletableFuture<Found> run(Job job, Topic topic, KeptTopic kept, long bytes) {
+    static CompletableFuture<Found> run(Job job, Topic topic, KeptTopic kept, List<FileEntry> files, long bytes) {
         HiddenScan scan = new HiddenScan(job, topic, bytes);
         long from = Math.max(topic.lowestFloor(), kept.cleanTo(topic));
         long to = Math.min(topic.forReaders().highestFloor(), kept.end());
         return job.worker.manifest().bounds(List.of()).thenCompose(log -> {
             long goneTo = Math.min(to, log.logStart());
-            long unseenTo = Math.max(from, kept.from()) < goneTo ? goneTo : 0;
-            if (unseenTo > 0) {
-                LOG.warn(
-                        "Topic {} hides messages below position {} that the log no longer has. If its files have dropped"
-                                + " one, and another partition has an older message of that key, the older one stays. New readers are told so",
-                        topic.name(),
-                        unseenTo);
-            }
-            return Steps.forEach(job.loop, inLog(log, from, to), scan::read)
-                    .thenApply(done -> new Found(scan.keys, unseenTo));
+            List<FileEntry> older = files.stream()
+                    .filter(file -> Math.max(from, file.info().from()) < goneTo)
+                    .toList();
+            return Steps.forEach(job.loop, older, file -> scan.noteDropped(job.open(file), from, goneTo))
+                    .thenCompose(noted -> Steps.forEach(job.loop, inLog(log, from, to), scan::read))
+                    .thenApply(done -> scan.found());
         });
+    }
+
+    /** To drop a hidden message raises the count with which its partition begins in the file. */
+    private CompletableFuture<?> noteDropped(ArchiveFile file, long from, long to) {
+        return file.footer()
+                .thenCompose(footer -> Steps.all(footer.topics().stream()
+                        .map(entry -> file.read(entry.page(), TopicPage.class))
+                        .toList()))
+                .thenAccept(pages -> unseenTo = pages.stream()
+                        .flatMap(page -> page.before().stream())
+                        .mapToLong(Place::lastEnd)
+                        .filter(end -> end > Math.max(from, file.info().from()))
+                        .map(end -> Math.min(end, to))
+                        .reduce(unseenTo, Math::max));
+    }
+
+    private Found found() {
+        if (unseenTo > 0) {
+            LOG.warn(
+                    "Topic {} has dropped hidden messages below position {} that the log no longer has. If another partition has an"
+                            + " older message of such a key, that one stays. New readers are told so",
+                    topic.name(),
+                    unseenTo);
+        }
+        return new Found(keys, unseenTo);
     }
 
     /** The parts of a range that the log has. */

@@ -73,7 +73,7 @@ final class ArchivePinner {
         log.world.run(ofSeconds(20));
         publish("new-plain", 20);
 
-        List<String> contents = ClusterContents.of(cluster, StoredArchive.KEY, StoredArchive.GROUPS);
+        List<String> contents = ClusterContents.of(cluster, StoredArchive.KEY, StoredArchive.GROUPS, kind == StoredArchive.Kind.FORCED_TRIM);
         assertThat(filesOfRoot()).as("no snapshot has replaced the commands").isEqualTo(rootLog);
         cluster.machines().forEach(SimMachine::kill);
         SortedMap<String, byte[]> files = StoredCluster.filesOf(cluster);
@@ -81,7 +81,7 @@ final class ArchivePinner {
         log.world.objectStore().files().forEach((name, bytes) -> files.put("bucket/" + name, bytes));
         files.put("time.txt", text(List.of(String.valueOf(log.world.nowNs()))));
         files.put("contents.txt", text(contents));
-        files.put("backup.txt", text(StoredArchive.startAndRead(new StoredArchive(kind, files).restore())));
+        files.put("backup.txt", text(StoredArchive.startAndRead(new StoredArchive(kind, files).restore(), kind)));
         return files;
     }
 

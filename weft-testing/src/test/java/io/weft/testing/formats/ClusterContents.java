@@ -1,5 +1,7 @@
 package io.weft.testing.formats;
 
+import io.weft.client.TrimmedException;
+import io.weft.client.Message;
 import io.weft.client.GroupInfo;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -19,15 +21,17 @@ final class ClusterContents {
 
     private final SimCluster cluster;
     private final Weft weft;
+    private final boolean acceptsStale;
     private final List<String> lines = new ArrayList<>();
 
-    private ClusterContents(SimCluster cluster) {
+    private ClusterContents(SimCluster cluster, boolean acceptsStale) {
+        this.acceptsStale = acceptsStale;
         this.cluster = cluster;
         this.weft = cluster.client("reader-" + cluster.world().nowNs());
     }
 
-    static List<String> of(SimCluster cluster, byte[] key, List<String> groups) {
-        ClusterContents contents = new ClusterContents(cluster);
+    static List<String> of(SimCluster cluster, byte[] key, List<String> groups, boolean hadForcedTrim) {
+        ClusterContents contents = new ClusterContents(cluster, hadForcedTrim);
         contents.read("log", contents.weft.reader());
         contents.readTopics(key);
         groups.forEach(contents::describe);
@@ -58,13 +62,26 @@ final class ClusterContents {
                 throw new AssertionError(path + " is stuck at " + reader.position());
             }
             cluster.world().run(Duration.ofMillis(5));
-            reader.poll(Duration.ZERO)
+            poll(reader)
                     .forEach(message ->
                             lines.add("%s %d %x".formatted(path, message.position(), Arrays.deepHashCode(new Object[] {
                                 message.topic(), message.key(), message.value()
                             }))));
         }
         reader.closeAsync();
+    }
+
+    /** Earlier releases did not tell of the older values that a forced trim leaves. */
+    private List<Message> poll(Reader reader) {
+        try {
+            return reader.poll(Duration.ZERO);
+        } catch (TrimmedException loss) {
+            if (!acceptsStale || !String.valueOf(loss.getMessage()).contains("may show older values")) {
+                throw loss;
+            }
+            reader.seek(loss.start());
+            return List.of();
+        }
     }
 
     private void describe(String group) {

@@ -96,11 +96,11 @@ public final class StoredArchive {
     }
 
     /** Starts the nodes, gives the archive's jobs their time, and reads everything. */
-    static List<String> startAndRead(SimCluster cluster) {
+    static List<String> startAndRead(SimCluster cluster, Kind kind) {
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         cluster.world().run(Duration.ofSeconds(40));
-        return ClusterContents.of(cluster, KEY, GROUPS);
+        return ClusterContents.of(cluster, KEY, GROUPS, kind == Kind.FORCED_TRIM);
     }
 
     static SimDisk vault(SimCluster cluster) {

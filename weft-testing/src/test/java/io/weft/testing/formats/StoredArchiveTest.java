@@ -38,10 +38,10 @@ class StoredArchiveTest {
     void theDataOpensWholeAndTheLogGoesOn(String release, Kind kind) throws IOException {
         StoredArchive stored = new StoredArchive(release, kind);
         SimCluster cluster = stored.load();
-        assertWhole(kind, StoredArchive.startAndRead(cluster), stored.lines("contents.txt"));
+        assertWhole(kind, StoredArchive.startAndRead(cluster, kind), stored.lines("contents.txt"));
 
         cluster.machines().forEach(SimMachine::cutPower);
-        assertWhole(kind, StoredArchive.startAndRead(cluster), stored.lines("contents.txt"));
+        assertWhole(kind, StoredArchive.startAndRead(cluster, kind), stored.lines("contents.txt"));
 
         long end = cluster.status().end();
         Publisher publisher = cluster.await(cluster.client("writer").publisher().openAsync());
@@ -54,7 +54,7 @@ class StoredArchiveTest {
     @MethodSource("pinned")
     void theBackupRestoresWhole(String release, Kind kind) throws IOException {
         StoredArchive stored = new StoredArchive(release, kind);
-        assertWhole(kind, StoredArchive.startAndRead(stored.restore()), stored.lines("backup.txt"));
+        assertWhole(kind, StoredArchive.startAndRead(stored.restore(), kind), stored.lines("backup.txt"));
     }
 
     @Test
