@@ -8,6 +8,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
+| [group-crosses-recoverys-hole-untold](group-crosses-recoverys-hole-untold.md) | A group that stands below a recovery's holes passes them with no error |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
 | [use-lag-of-compacted-topic-is-called-exact](use-lag-of-compacted-topic-is-called-exact.md) | A group's lag counts what compaction has dropped, and is called exact |

@@ -1,16 +1,16 @@
 package io.weft.core.archive;
 
-import io.weft.protocol.topicindex.Place;
-import io.weft.core.archive.file.TopicPage;
-import io.weft.core.archive.file.ArchiveFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.read.ReadChunk;
+import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.HiddenKeys;
+import io.weft.core.archive.file.TopicPage;
 import io.weft.core.host.Steps;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

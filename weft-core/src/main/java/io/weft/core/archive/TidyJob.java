@@ -103,7 +103,8 @@ final class TidyJob {
                 job.worker.host().memory().share(MemoryUse.COMPACTION_KEYS).limitBytes());
         long begunNs = job.loop.nowNs();
         CompletableFuture<HiddenKeys> hidden = rules.flags() && kept.awaitsCleaning(topic) && !inputs.isEmpty()
-                ? HiddenScan.run(job, topic, kept, inputs, keeping.tableBytes() / 2).thenApply(this::noteUnseen)
+                ? HiddenScan.run(job, topic, kept, inputs, keeping.tableBytes() / 2)
+                        .thenApply(this::noteUnseen)
                 : completedFuture(new HiddenKeys(0));
         return hidden.thenCompose(keys -> merge(inputs, keeping, keys)).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);

@@ -73,7 +73,8 @@ final class ArchivePinner {
         log.world.run(ofSeconds(20));
         publish("new-plain", 20);
 
-        List<String> contents = ClusterContents.of(cluster, StoredArchive.KEY, StoredArchive.GROUPS, kind == StoredArchive.Kind.FORCED_TRIM);
+        List<String> contents = ClusterContents.of(
+                cluster, StoredArchive.KEY, StoredArchive.GROUPS, kind == StoredArchive.Kind.FORCED_TRIM);
         assertThat(filesOfRoot()).as("no snapshot has replaced the commands").isEqualTo(rootLog);
         cluster.machines().forEach(SimMachine::kill);
         SortedMap<String, byte[]> files = StoredCluster.filesOf(cluster);

@@ -1,10 +1,10 @@
 package io.weft.testing.formats;
 
-import io.weft.client.TrimmedException;
-import io.weft.client.Message;
 import io.weft.client.GroupInfo;
+import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.ConsumerView;
