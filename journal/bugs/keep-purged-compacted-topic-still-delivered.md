@@ -18,6 +18,7 @@ And a deletion is answered only when its floors reach Weft's readers. If they do
 
 **Test.** `RecordDeletionTest.emptyingACompactedTopicDoesNotWaitForItsLag`, `aDeletionInOnePartitionOfACompactedTopicHoldsForWeftsReadersWhenItReturns` and `itFailsWhileTheLagHoldsThatUp`.
 
-**Cost.** A deletion in some partitions of a compacted topic takes as long as a copy and a cleaning, which is some seconds. Under a lag it times out, though Kafka's consumers no longer get the records.
+**Cost.** A deletion in some partitions of a compacted topic takes as long as a copy and a cleaning. On three busy nodes, in one run each, that was 0.5 s if the records had been copied, 4.2 and 4.4 s if 300 were new, and 7.1 s with 90,000.
+Most of the 4 s is the wait for the next copy, which a waiting deletion does not hurry. Under a lag it times out, though Kafka's consumers no longer get the records.
 
 **What remains.** A reader that names no topic reads the log itself, and gets hidden messages until a trim, as the manual says.
