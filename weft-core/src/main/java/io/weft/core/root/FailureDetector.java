@@ -69,7 +69,7 @@ final class FailureDetector {
 
     private final Map<Long, Member> upByIncarnation = new HashMap<>();
 
-    /** By incarnation: since when the evidence has been enough. */
+    /** By incarnation: when the evidence was first enough. Far watchers' reports are fresh only now and then, so only an answer ends a case. */
     private final Map<Long, Long> provenNs = new HashMap<>();
 
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
@@ -142,15 +142,16 @@ final class FailureDetector {
     }
 
     private void tick() {
+        closeCases();
         ClusterView view = state.view();
         Stream<Integer> important = Stream.of(
                         shardFailover.nodesToWatch(),
                         consensus.voters().stream().map(Voter::node),
                         remedies.suspects())
                 .flatMap(nodes -> nodes);
-        remedies.onPinged(member -> member.up() && pinger.hasAnswered(member.incarnation()));
-        Stream<Member> accused = reports.values().stream()
-                .flatMap(report -> report.silent().stream())
+        Stream<Member> accused = Stream.concat(
+                        reports.values().stream().flatMap(report -> report.silent().stream()),
+                        provenNs.keySet().stream())
                 .map(up()::get);
         pinger.watch(Stream.concat(important.map(view.members()::get), accused)
                 .filter(member -> member != null && member.up())
@@ -159,6 +160,16 @@ final class FailureDetector {
         pinger.tick();
         shardFailover.onPinged(timeoutNs / Pinger.TICKS / 2);
         judge();
+    }
+
+    /** Goes by the answers to the last tick's pings. */
+    private void closeCases() {
+        remedies.onPinged(member -> member.up() && pinger.hasAnswered(member.incarnation()));
+        if (!provenNs.isEmpty()) {
+            Set<Member> proven = verdicts(true).keySet();
+            provenNs.keySet().retainAll(up().keySet());
+            provenNs.keySet().removeIf(accused -> pinger.hasAnswered(accused) && !proven.contains(up().get(accused)));
+        }
     }
 
     private Map<Long, Member> up() {
@@ -252,8 +263,6 @@ final class FailureDetector {
     /** The verdicts of the next round, or none if it is not time for one. */
     private Map<Member, Set<Integer>> due(Map<Member, Set<Integer>> proven) {
         long nowNs = loop.nowNs();
-        provenNs.keySet()
-                .retainAll(proven.keySet().stream().map(Member::incarnation).collect(Collectors.toSet()));
         proven.keySet().forEach(member -> provenNs.putIfAbsent(member.incarnation(), nowNs));
         if (proven.isEmpty()) {
             return proven;

@@ -22,16 +22,16 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A process that has ended is dealt with at once.
  *   <li>Silence and stalls must last for {@link #patienceNs} longer than usual.
- *   <li>Slowness counts only while it {@link #heedsSlowness}.
+ *   <li>Slowness counts only while it {@link #heedsSlowness}, and once it {@link #hasLasted}. Broken links count while it {@link #mayMoveRoles}.
  *   <li>Tidying up waits until it {@link #isCalm}, and repair for {@link #heldBackNs}.
  * </ul>
  */
 final class Remedies {
     /** A suspect that is silent for longer has had an outage, for which no patience would have been right. */
-    static final long MOST_PATIENCE_NS = 40 * Times.FAST_TICK_NS;
+    private static final long MOST_PATIENCE_NS = 40 * Times.FAST_TICK_NS;
 
     /** With so much patience, no role is taken from a node that is only slow. */
-    static final long DISTRUSTING_NS = Times.SLOW_TICK_NS;
+    private static final long DISTRUSTING_NS = Times.SLOW_TICK_NS;
 
     private static final int MOST_DOUBLINGS = 6;
     private static final int MOST_CALM_DOUBLINGS = 4;
@@ -134,17 +134,29 @@ final class Remedies {
         return loop.nowNs() - lastRoundNs >= roundNs() / MOST_STEPS;
     }
 
-    /** Whoever carries out a round is slow meanwhile, and so would its successor be. So is a leader to which many nodes turn, because it is new or they are. */
+    /** Whether another leader may do better. While one follows another to no avail, each only adds to the work. */
+    boolean mayMoveRoles() {
+        return consensus.churnNs() == 0;
+    }
+
+    /** Whether slowness can lead to anything, if it lasts. */
     boolean heedsSlowness() {
-        return patienceNs() < DISTRUSTING_NS
-                && loop.nowNs() - lastRoundNs >= roundNs()
-                && loop.nowNs() - stirredNs >= roundNs();
+        return patienceNs() < DISTRUSTING_NS;
+    }
+
+    /**
+     * Whether a node has been slow for longer than its remedy would take, and not because of the last. Whoever carries out a round is slow meanwhile, and
+     * so is a leader to which many nodes turn, because it is new or they are. That excuse runs out.
+     */
+    boolean hasLasted(long slowNs) {
+        long undisturbedNs = Math.min(loop.nowNs() - lastRoundNs, loop.nowNs() - stirredNs);
+        return Math.min(slowNs, undisturbedNs) >= roundNs() || slowNs >= Times.RECENT_FAILURE_NS;
     }
 
     /** Publishers need time to catch up after a round, and a move that suspicion undoes again helps nobody. */
     boolean isCalm() {
         followView();
-        return consensus.churnNs() == 0 && loop.nowNs() - lastRoundNs >= calmNs();
+        return mayMoveRoles() && loop.nowNs() - lastRoundNs >= calmNs();
     }
 
     /** How much longer than usual work waits that must be done in the end. It is 0 while remedies help. */

@@ -117,7 +117,7 @@ final class ShardFailover {
             if (slow.nodes().contains(shard.node())
                     && shard.node() != view.leader()
                     && standby != null
-                    && remedies.patienceNs() < Remedies.DISTRUSTING_NS
+                    && remedies.mayMoveRoles()
                     && standbys.isWarm(shard)) {
                 move(shard, standby, "is listed as slow", remedies::onRound);
             }

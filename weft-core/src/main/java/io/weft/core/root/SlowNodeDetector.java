@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
  * by being found quick, after a wait that doubles with each finding. It yields its place sooner to one that has proved able to bear its work, or
- * that cannot dial. While the {@link Remedies} heed no slowness, only the latter counts. Disks are not measured, since no commit needs a given one.
+ * that cannot dial. While the lead churns, only the latter counts. Disks are not measured, since no commit needs a given one.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -334,18 +334,18 @@ final class SlowNodeDetector {
             Stream<Long> inCharge = Stream.concat(
                     Stream.of(self),
                     state.view().shards().stream().map(ShardInfo::incarnation).filter(suspects::contains));
-            List<Long> slow = inCharge.filter(reports::isSlow)
-                    .filter(unlisted::containsKey)
+            List<Long> slow = inCharge.filter(
+                            node -> remedies.heedsSlowness() && reports.isSlow(node) && unlisted.containsKey(node))
                     .toList();
             List<Member> found = Stream.of(
                             slow.stream()
-                                    .filter(node -> loop.nowNs() - slowSinceNs.getOrDefault(node, loop.nowNs())
-                                            >= remedies.roundNs()),
+                                    .filter(node -> remedies.hasLasted(
+                                            loop.nowNs() - slowSinceNs.getOrDefault(node, loop.nowNs()))),
                             cutOff.stream(),
                             up(stalls.culprits(before.nodes()).stream()).map(Member::incarnation),
                             dials.failing().stream().sorted())
                     .flatMap(nodes -> nodes)
-                    .filter(node -> remedies.heedsSlowness() || dials.failing().contains(node))
+                    .filter(node -> remedies.mayMoveRoles() || dials.failing().contains(node))
                     .distinct()
                     .map(unlisted::get)
                     .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
@@ -356,7 +356,7 @@ final class SlowNodeDetector {
                 measuredNs = loop.nowNs();
                 slowSinceNs.keySet().retainAll(slow);
                 slow.forEach(node -> slowSinceNs.putIfAbsent(node, measuredNs));
-                slowSinceNs.values().removeIf(sinceNs -> measuredNs - sinceNs >= remedies.roundNs());
+                slowSinceNs.values().removeIf(sinceNs -> remedies.hasLasted(measuredNs - sinceNs));
                 conclude(before, found);
             }
         }
@@ -410,7 +410,7 @@ final class SlowNodeDetector {
     }
 
     private void handOverIfListed(SlowNodes slow, Predicate<Member> isFit) {
-        boolean mayHelp = remedies.heedsSlowness() || !canDial(cluster.self());
+        boolean mayHelp = remedies.mayMoveRoles() || !canDial(cluster.self());
         IntPredicate isHeir =
                 node -> up(Stream.of(node)).anyMatch(isFit.and(member -> !slow.includes(member) && canDial(member)));
         if (mayHelp

@@ -4,10 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.membership.MemberMessages.Accuse;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's remedies come in rounds, which take longer in a large cluster, and it grows patient when they are in vain. */
 class RemediesTest {
@@ -67,8 +73,40 @@ class RemediesTest {
         assertThat(timeUntilDown(List.of(plain.get(1)))).isLessThan(ofMillis(2500));
     }
 
+    /** Each report is then stale before the next arrives. */
+    @ParameterizedTest
+    @ValueSource(ints = {110, 150, 190})
+    void alsoWhenItsWatchersAreFarFromTheLeader(int roundTripMs) {
+        start(64, 10);
+        cluster.world
+                .network()
+                .intercept(frame ->
+                        frame.type() == FrameType.REQUEST && frame.body().getInt(0) == Wire.tag(Accuse.class)
+                                ? Verdict.delay(ofMillis(roundTripMs))
+                                : Verdict.DELIVER);
+        int node = plain().get(0);
+        cluster.machine(node).cutPower();
+
+        assertThat(timeUntilDown(List.of(node))).isLessThan(ofSeconds(3));
+    }
+
     @Test
-    void norDoesASilentOwnerWaitLongerThere() {
+    void aSlowLeaderIsReplacedAlthoughMembersKeepChanging() {
+        start(64, 10);
+        int leader = cluster.leader();
+        int node = plain().get(0);
+        cluster.world.network().slow(cluster.machine(leader), ofMillis(30));
+        for (int i = 0; i < 30 && cluster.view().leader() == leader; i++) {
+            cluster.machine(node).kill();
+            cluster.start(node);
+            cluster.world.run(ofMillis(600));
+        }
+
+        assertThat(cluster.view().leader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void aSilentOwnerGetsNoMoreTimeThere() {
         start(LARGE, 10);
         int owner = cluster.view().shards().stream()
                 .filter(shard -> shard.node() != cluster.leader())
