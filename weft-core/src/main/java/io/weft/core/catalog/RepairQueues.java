@@ -6,6 +6,7 @@ import io.weft.core.view.Member;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.RequestWindow;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ final class RepairQueues {
     private final CopyOrders orders;
     private final Map<Long, Order> ofSegments = new HashMap<>();
     private final Map<Holders, Integer> ofGroups = new HashMap<>();
+    private final Int2IntOpenHashMap ofSources = new Int2IntOpenHashMap();
     private final Map<Member, Queue> ofTargets = new HashMap<>();
     private boolean hasFormat7;
 
@@ -59,6 +61,11 @@ final class RepairQueues {
         return ofGroups.getOrDefault(group, 0);
     }
 
+    /** How many of the ordered segments a broker holds. */
+    int ordersFrom(Member source) {
+        return ofSources.get(source.id());
+    }
+
     long bytesOf(Member target) {
         Queue queue = ofTargets.get(target);
         return queue == null ? 0 : queue.bytes;
@@ -71,7 +78,7 @@ final class RepairQueues {
         }
         long mostBytes = Math.max(LEAST_BYTES, hasFormat7 ? queue.window.limitBytes() : 0);
         return queue.orders < (hasFormat7 ? StoreMessages.MOST_REPAIRS : MOST_IN_FORMAT_6)
-                && queue.bytes + segmentBytes <= mostBytes;
+                && queue.bytes + (hasFormat7 ? 0 : segmentBytes) < mostBytes;
     }
 
     /** {@code onEnd} gets the failure, or null. */
@@ -81,6 +88,7 @@ final class RepairQueues {
         RequestWindow.Slot slot = queue.window.begin(bytes, loop.nowNs());
         ofSegments.put(order.segment().id(), order);
         ofGroups.merge(order.group(), 1, Integer::sum);
+        order.group().nodes.forEach((int node) -> ofSources.addTo(node, 1));
         queue.orders++;
         queue.bytes += bytes;
         orders.send(order, queue.bytes, failure -> {
@@ -98,6 +106,7 @@ final class RepairQueues {
     private void forget(Order order) {
         if (ofSegments.remove(order.segment().id(), order)) {
             ofGroups.computeIfPresent(order.group(), (group, count) -> count == 1 ? null : count - 1);
+            order.group().nodes.forEach((int node) -> ofSources.addTo(node, -1));
         }
     }
 }

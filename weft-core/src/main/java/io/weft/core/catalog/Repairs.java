@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * The leader's work of getting every closed segment back to enough copies on brokers that are staying.
  *
  * <p>It only gives orders: the broker that makes a copy paces itself, and reports the copy to the catalog. The leader keeps the {@link RepairQueues}
- * filled. Segments with the fewest copies go first. Among equals, each group of holders has orders in proportion to what it has left, so
- * all holders send until the end. Planning looks at groups, and at no more segments than it has ordered.
+ * filled. Segments with the fewest copies go first. Among equals, those go first whose holders have the least to send, and then
+ * the largest group's, so that all holders send until the end. Planning looks at groups, and at no more segments than it has ordered.
  *
  * <p>Epochs and beats wait while it plans, so it does only so much in a tick. A round through the groups in need may take several.
  */
@@ -77,7 +77,7 @@ final class Repairs {
     /** A group stays in the round for as long as its turns give orders. */
     private final PriorityQueue<Turn> round = new PriorityQueue<>(Comparator.comparingInt(Turn::copies)
             .thenComparingLong(Turn::spread)
-            .thenComparingDouble(Turn::orderedShare));
+            .thenComparingInt(Turn::sourceOrders).thenComparingInt(turn -> -turn.unordered));
 
     /** Those of this round that have fewer copies than others in it. */
     private final ArrayDeque<Need> urgent = new ArrayDeque<>();
@@ -95,7 +95,7 @@ final class Repairs {
     private record Standing(
             Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying, boolean twoRacks, int faults) {}
 
-    private record Turn(Need need, int copies, long spread, double orderedShare) {}
+    private record Turn(Need need, int copies, long spread, int sourceOrders, int unordered) {}
 
     Repairs(
             Leadership leadership,
@@ -224,9 +224,10 @@ final class Repairs {
         int turns = round.size();
         giveAwaited();
         while (looksLeft > 0 && !round.isEmpty()) {
-            Need need = round.remove().need;
-            if (giveOne(need)) {
-                round.add(turnOf(need));
+            Turn turn = round.remove();
+            looksLeft -= turn.copies;
+            if (sourceOrders(turn.need) > turn.sourceOrders || giveOne(turn.need)) {
+                round.add(turnOf(turn.need));
             }
         }
         looksLeft -= members.size() + turns;
@@ -261,8 +262,11 @@ final class Repairs {
     }
 
     private Turn turnOf(Need need) {
-        double orderedShare = (double) queues.ordersOf(need.group) / Math.max(1, need.group.size());
-        return new Turn(need, need.staying.size(), copies.placement().spread(need.staying), orderedShare);
+        return new Turn(need, need.staying.size(), copies.placement().spread(need.staying), sourceOrders(need), need.group.size() - queues.ordersOf(need.group));
+    }
+
+    private int sourceOrders(Need need) {
+        return need.staying.stream().mapToInt(queues::ordersFrom).sum();
     }
 
     /** Last copies must not wait for a long round to come back. The others keep half of the tick, unless these use it to give orders. */

@@ -119,6 +119,14 @@ public final class Fetcher {
         return start(new Fetch(segment, new int[] {offset, length}, UNCHECKED, null, false, onBytes, onFailure));
     }
 
+    /** What such a fetch would wait behind, in bytes. It is -1 until the segment has been located. */
+    long queueFor(long segment) {
+        return locations.remembered(segment).stream()
+                .mapToLong(address -> source(address).bulkCost(loop.nowNs()))
+                .min()
+                .orElse(-1);
+    }
+
     /** Has replicas serve its fetches outside their background budget: for work that is paced elsewhere, or cannot wait. */
     public Fetcher unpaced() {
         pacing = FetchMessages.UNPACED;

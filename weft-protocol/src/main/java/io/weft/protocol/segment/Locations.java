@@ -25,6 +25,10 @@ final class Locations {
         this.locator = locator;
     }
 
+    List<String> remembered(long segment) {
+        return known.getOrDefault(segment, List.of());
+    }
+
     /** A remembered answer is given at once, and a failure always later. */
     void find(long segment, boolean fresh, Consumer<List<String>> onFound, Consumer<Failure> onFailure) {
         List<String> addresses = known.get(segment);

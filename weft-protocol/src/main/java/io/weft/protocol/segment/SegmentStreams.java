@@ -9,6 +9,7 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * and checks the records. Where that fails it takes the next records from any one replica that has them intact, and then goes on with its pieces.
  */
 public final class SegmentStreams {
+    private static final int SIDE_BY_SIDE = 4;
+
     private final Loop loop;
     private final Fetcher fetcher;
     private final RequestWindow window;
@@ -97,9 +100,28 @@ public final class SegmentStreams {
                     ask();
                 });
             } else {
-                unasked.iterator().next().askForPiece();
+                next().askForPiece();
             }
         }
+    }
+
+    /**
+     * A segment's few replicas may be busy with other readers, so the first segments share the window by the queues at theirs. Earlier ones
+     * get more, or all would end at once and leave the link idle.
+     */
+    private Stream next() {
+        Iterator<Stream> streams = unasked.iterator();
+        Stream best = streams.next();
+        long least = fetcher.queueFor(best.segment);
+        for (int place = 2; place <= SIDE_BY_SIDE && least > 0 && streams.hasNext(); place++) {
+            Stream stream = streams.next();
+            long queue = fetcher.queueFor(stream.segment);
+            if (queue < 0 ? stream.pieces.isEmpty() : place * queue < least) {
+                best = stream;
+                least = place * queue;
+            }
+        }
+        return best;
     }
 
     /** One segment's records, in order. */
