@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The repair orders that each broker has. It gets enough never to wait for the leader: the next segment, or a {@link RequestWindow} of small ones.
+ * The repair orders that each broker has. It gets enough never to wait for the leader: two segments, and a {@link RequestWindow} beyond them.
  * More would bind the last segments to a slow broker, and keep urgent ones waiting.
  */
 final class RepairQueues {
@@ -73,12 +73,15 @@ final class RepairQueues {
 
     boolean hasRoom(Member target, int segmentBytes) {
         Queue queue = ofTargets.get(target);
-        if (queue == null || queue.orders < (hasFormat7 ? 2 : 1)) {
+        if (queue == null || queue.orders == 0) {
             return true;
         }
-        long mostBytes = Math.max(LEAST_BYTES, hasFormat7 ? queue.window.limitBytes() : 0);
-        return queue.orders < (hasFormat7 ? StoreMessages.MOST_REPAIRS : MOST_IN_FORMAT_6)
-                && queue.bytes + (hasFormat7 ? 0 : segmentBytes) < mostBytes;
+        if (!hasFormat7) {
+            return queue.orders < MOST_IN_FORMAT_6 && queue.bytes + segmentBytes <= LEAST_BYTES;
+        }
+        return queue.orders == 1
+                || (queue.orders < StoreMessages.MOST_REPAIRS
+                        && queue.bytes - segmentBytes <= Math.max(LEAST_BYTES, queue.window.limitBytes()));
     }
 
     /** {@code onEnd} gets the failure, or null. */
