@@ -77,7 +77,8 @@ final class Repairs {
     /** A group stays in the round for as long as its turns give orders. */
     private final PriorityQueue<Turn> round = new PriorityQueue<>(Comparator.comparingInt(Turn::copies)
             .thenComparingLong(Turn::spread)
-            .thenComparingInt(Turn::sourceOrders).thenComparingInt(turn -> -turn.unordered));
+            .thenComparingInt(Turn::sourceOrders)
+            .thenComparingInt(turn -> -turn.unordered));
 
     /** Those of this round that have fewer copies than others in it. */
     private final ArrayDeque<Need> urgent = new ArrayDeque<>();
@@ -262,7 +263,12 @@ final class Repairs {
     }
 
     private Turn turnOf(Need need) {
-        return new Turn(need, need.staying.size(), copies.placement().spread(need.staying), sourceOrders(need), need.group.size() - queues.ordersOf(need.group));
+        return new Turn(
+                need,
+                need.staying.size(),
+                copies.placement().spread(need.staying),
+                sourceOrders(need),
+                need.group.size() - queues.ordersOf(need.group));
     }
 
     private int sourceOrders(Need need) {

@@ -95,7 +95,7 @@ public final class Repairer {
         this.checker = checker;
         this.managerDisk = managerDisk;
         this.copyDisks = new DiskLoops(host, loop, "store-copy", DISK_LOOPS);
-        this.fetcher = new Fetcher(loop, cluster::askRoot).unpaced().spread();
+        this.fetcher = new Fetcher(loop, cluster::askRoot).ofRepair().spread();
         this.budget = host.background();
         this.memory = host.memory().share(MemoryUse.DISK_READS);
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
@@ -147,13 +147,17 @@ public final class Repairer {
     private final class Pace implements SegmentStreams.Pace {
         private final Work work;
 
+        /** It takes turns with those who copy from this node, or they would have all of the budget. */
+        private BackgroundBudget.@Nullable Turn turn;
+
         Pace(Work work) {
             this.work = work;
         }
 
         @Override
         public long waitNs(long nowNs) {
-            return Math.max(dueNs - nowNs, budget.waitNs(work, nowNs));
+            turn = turn == null ? budget.queue(work, 0) : turn;
+            return Math.max(dueNs - nowNs, turn.waitNs(nowNs));
         }
 
         @Override
@@ -163,6 +167,10 @@ public final class Repairer {
 
         @Override
         public void spend(int bytes, long nowNs) {
+            if (turn != null) {
+                turn.cancel();
+                turn = null;
+            }
             budget.spend(work, bytes, nowNs);
             // A timer that was a little late is made up for.
             dueNs = Math.max(dueNs, nowNs - Times.FAST_POLL_NS) + bytes * 1_000_000_000L / bytesPerSecond;
@@ -175,6 +183,7 @@ public final class Repairer {
         private final Closed segment;
         private final boolean isClosed;
         private final Supply supply;
+        private final Pace pace;
         private final List<Reply<Done>> replies = new ArrayList<>();
         private final ArrayDeque<Run> unwritten = new ArrayDeque<>();
 
@@ -193,6 +202,7 @@ public final class Repairer {
             this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
             this.isClosed = isClosed;
             this.supply = supply;
+            this.pace = new Pace(supply.work);
         }
 
         /** It passes through the keeper's disk loop first, behind any deletion that was decided before the claim. */
@@ -260,7 +270,6 @@ public final class Repairer {
         }
 
         private void readOldCopy() {
-            Pace pace = new Pace(supply.work);
             long waitNs = pace.waitNs(loop.nowNs());
             if (waitNs > 0) {
                 loop.schedule(waitNs, this::advance);

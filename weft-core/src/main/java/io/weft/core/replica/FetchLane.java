@@ -240,7 +240,9 @@ public final class FetchLane {
                 return;
             }
             if (mayWait && canWait(fetch, copy)) {
-                if (fetch.isOfStandby()
+                if (isOfRepair(fetch)) {
+                    catchingUp.chargeTo(BackgroundBudget.Work.REPAIR);
+                } else if (fetch.isOfStandby()
                         && connection.peerRelease() >= 7
                         && connection.principal().mayAll(Principal.Right.FOLLOW)) {
                     catchingUp.chargeTo(BackgroundBudget.Work.STANDBY);
@@ -262,8 +264,12 @@ public final class FetchLane {
         /** Release 0.5 does not mark the fetches of readers at the tail, so the age of the segment has to tell. */
         private boolean canWait(FetchRequest fetch, SegmentStore.CopyState copy) {
             return copy.hasBatches()
-                    && !fetch.isUnpaced()
+                    && (!fetch.isUnpaced() || isOfRepair(fetch))
                     && (connection.peerRelease() >= 6 || loop.nowNs() - copy.writtenNs() > Entries.RECENT_NS);
+        }
+
+        private boolean isOfRepair(FetchRequest fetch) {
+            return fetch.isOfRepair() && connection.peerRelease() >= 7 && mayHaveAnyKind;
         }
 
         private void sendNotHere(FetchRequest fetch) {

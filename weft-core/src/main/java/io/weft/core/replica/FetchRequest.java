@@ -72,6 +72,10 @@ final class FetchRequest {
         return (id & FetchMessages.UNPACED) != 0;
     }
 
+    boolean isOfRepair() {
+        return (id & FetchMessages.OF_REPAIR) == FetchMessages.OF_REPAIR;
+    }
+
     boolean isOfStandby() {
         return (id & FetchMessages.OF_STANDBY) != 0;
     }

@@ -46,7 +46,7 @@ final class Attempt {
     static List<Attempt> overdue(Map<Integer, Attempt> byId, boolean keptWaiting, long beforeNs) {
         return byId.entrySet().stream()
                 .takeWhile(each -> each.getValue().sentNs - beforeNs < 0)
-                .filter(each -> !keptWaiting || each.getKey() < 0)
+                .filter(each -> !keptWaiting || (each.getKey() & FetchMessages.OF_REPAIR) == FetchMessages.UNPACED)
                 .map(Map.Entry::getValue)
                 .toList();
     }

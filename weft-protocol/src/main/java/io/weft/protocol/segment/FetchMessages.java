@@ -25,11 +25,14 @@ public final class FetchMessages {
     /** A connection that asks for a lane from this one on will send a {@link Push} and nothing else, so a writer's loop may serve it. */
     public static final int WHOLE_PUSH_LANES = 1 << 30;
 
-    /** In a fetch's id: its reader is at the tail, it is paced elsewhere, as a repair is, or others wait for it. */
+    /** In a fetch's id: its reader is at the tail, it is paced elsewhere, or others wait for it. */
     public static final int UNPACED = 1 << 31;
 
     /** In a fetch's id, from release 7 on: it is a standby's. */
     public static final int OF_STANDBY = 1 << 30;
+
+    /** Both bits: it is for a new copy. A replica before release 7 takes that for {@link #UNPACED}. */
+    public static final int OF_REPAIR = UNPACED | OF_STANDBY;
 
     public static final int FETCH_BYTES = 20;
     public static final int PUSHED_HEADER_BYTES = 12;

@@ -143,6 +143,12 @@ public final class Fetcher {
         return this;
     }
 
+    /** For new copies. Replicas pace those apart from their readers, since only they know when their own links are full. */
+    public Fetcher ofRepair() {
+        pacing = FetchMessages.OF_REPAIR;
+        return this;
+    }
+
     /** For what every node may want at once, such as a slice: it favours a replica by its lane. */
     public Fetcher spread() {
         favoured = lane;
