@@ -70,6 +70,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Does Kestrel's load hold with real reading?](kestrel-with-readers.md) | Up to half of the links, once whole crowds of readers stay at their heads |
 | [What do 500 machines do with this release?](five-hundred-machines.md) | They carry the load, but a lost rack costs seconds |
 | [Where does the time go at full size?](where-the-time-goes.md) | Into the brokers' packets. The tail is that of starved machines |
+| [What do separate machines say about 0.7?](machines-of-0.7.md) | The runs of 450 brokers and of Kestrel, before and after the changes |
 | [Why did faults at the peak last longer on 48 real brokers?](stalls-at-the-peak.md) | Probably for readers that fetched their pushes again. A change of brokers now moves only their share, and a stalled lane closes its credit |
 | [Why did a starved client stay behind?](starved-client.md) | It added packets to its own full link: signs of life, new connections, fetches of late pushes and keepalives |
 | [What offset does a trimmed batch's retry get?](trimmed-retry-has-no-offset.md) | Its first one, which the root notes before the trim |
@@ -139,6 +140,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Why did a crowd collapse one lane, and how many lanes should a broker have?](lanes-for-a-crowd.md) | A batch waited for five long turns. A lane now serves its peers within a turn, and more lanes open for a crowd |
 | [Where does the time of one publish go?](where-a-publish-waits.md) | Over half is two syncs on a busy disk, and a quarter waits for rounds. Slow writes and the collector make the tail |
 | [What stalls single messages, and do smaller files help?](stalls-of-single-messages.md) | The disk, the leader and the collector in turn, made longer by busy lanes. The files hold a second of the load beyond the retention, and smaller ones did not help |
+| [What was left to gain on the main job in 0.7?](main-job-in-0.7.md) | A sixth of a busy broker's frames. A second lane lengthens the tail of single messages |
 | [Did 0.6 meet its targets for writing?](final-figures-of-0.6.md) | No. It carries 700,000/s on fewer cores than 0.5 and BookKeeper, but not within 20 ms |
 | [What would a redesign of the write path gain?](write-path-bounds.md) | A fifth of the cores, from one loop for a lane. No quick change raised the rate that holds 20 ms |
 

@@ -103,7 +103,7 @@ Counted afterwards in the simulator, with eight brokers, six relays, 1,536 publi
 | All | 9.37 | 7.82 |
 
 A writer probes each replica, again and again, once it has owed a sync for 10 ms. At full size storing took 31, which would explain the 1,100 packets a second that brokers sent each other beyond the least.
-[A patch](alternatives/fewer-probes.patch), with its test, does so only beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster.
+A patch, which is [in 0.7](main-job-in-0.7.md), does so only beyond twice the usual time or when the replica is late, and otherwise five times a second. A frozen replica is found that much later on a busy cluster.
 The rest is near one frame for each batch and peer, so only fewer peers or a wait could cut it.
 
 ## Ten minutes at full size

@@ -87,6 +87,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [large-files-stall-publishers](large-files-stall-publishers.md) | With large files, a publisher seemed to stall for seconds while no sync did |
 | [thin-member-hands-out-messages-after-their-commit](thin-member-hands-out-messages-after-their-commit.md) | A member whose node was silent handed out messages that others had taken over |
 | [thin-member-that-drops-lost-work-never-rejoins](thin-member-that-drops-lost-work-never-rejoins.md) | An evicted member that drops its lost work never joins again |
 | [thin-one-hung-node-fails-new-readers](thin-one-hung-node-fails-new-readers.md) | With one node hung, new readers that begin there wait a minute and fail |

@@ -63,6 +63,16 @@ class BenchTest {
     }
 
     @Test
+    void publishersThatWaitForRoomSendOneBatchEachInTurn() {
+        MemoryDriver driver = new MemoryDriver(Flaw.STALLS_AND_ANSWERS_IN_WAVES);
+
+        Result result = new Bench(unused -> driver).run(SMALL.with("in-flight", "14KiB"));
+
+        assertThat(result.messages().acknowledgedAndRead()).isEqualTo(4000);
+        assertThat(driver.senders.subList(150, 155)).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aRunInStepAsksForItsTimeOnceItsPublishersAreOpen() {
         MemoryDriver driver = new MemoryDriver(Flaw.NONE);
         AtomicLong givenMs = new AtomicLong();

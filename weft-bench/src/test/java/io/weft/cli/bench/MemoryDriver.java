@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A log in a list, which can be made to misbehave from its tenth batch on. */
@@ -24,6 +25,7 @@ final class MemoryDriver implements Driver {
         ENDS_A_PUBLISHER,
         REFUSES_EVERYTHING,
         NEVER_ANSWERS,
+        STALLS_AND_ANSWERS_IN_WAVES,
         STOPS_DELIVERING,
         TRIMS_UNREAD_MESSAGES
     }
@@ -36,7 +38,11 @@ final class MemoryDriver implements Driver {
     private final Flaw flaw;
     private final List<Entry> log = new ArrayList<>();
     private int batches;
+    private final List<Runnable> wave = new ArrayList<>();
     int opened;
+    /** Who sent each batch. */
+    final List<Sender> senders = new CopyOnWriteArrayList<>();
+
     final List<String> crashed = new CopyOnWriteArrayList<>();
 
     MemoryDriver(Flaw flaw) {
@@ -55,8 +61,18 @@ final class MemoryDriver implements Driver {
         } else if (now == Flaw.ORDERS_TWICE) {
             log.addAll(batch);
         }
-        answers.onOutcome(
-                batch.size(), now == Flaw.ENDS_A_PUBLISHER ? Outcome.UNKNOWN : Outcome.ACKNOWLEDGED, position);
+        if (now == Flaw.STALLS_AND_ANSWERS_IN_WAVES) {
+            new CompletableFuture<>()
+                    .completeOnTimeout(now, 1, TimeUnit.SECONDS)
+                    .join();
+        }
+        int messages = batch.size();
+        Outcome outcome = now == Flaw.ENDS_A_PUBLISHER ? Outcome.UNKNOWN : Outcome.ACKNOWLEDGED;
+        wave.add(() -> answers.onOutcome(messages, outcome, position));
+        if (flaw != Flaw.STALLS_AND_ANSWERS_IN_WAVES || batches % FLAWED_BATCH == 0) {
+            wave.forEach(Runnable::run);
+            wave.clear();
+        }
         return true;
     }
 
@@ -88,6 +104,7 @@ final class MemoryDriver implements Driver {
                 })) {
                     return false;
                 }
+                senders.add(this);
                 batch.clear();
                 return true;
             }
