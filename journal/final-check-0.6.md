@@ -156,7 +156,7 @@ Those have a limit, which was not reached, so this run cannot tell a cache that 
 All steps of `.ci/run` passed on 2c769f7bc, in a fresh clone on JDK 17, in 31 minutes. They include `mvn verify`, stored data of formats 1 to 5, a rolling upgrade from c8f3c50e, and the package outside the checkout. `bin/weft demo` passed there too. Later commits change only documents.
 
 Two earlier runs, on a busy machine, had five failures. `StarvedVotersTest` and `FewFramesTest` led to fixes, and `MissingCodecTest` [was wrong](replaced-tests-0.6.md).
-`PushbackTest` and `SlowNodeTest` pass again since [a limit on probes](alternatives/fewer-probes.patch) was taken out, with its own test. Neither was traced, so that may only have shifted their runs.
+`PushbackTest` and `SlowNodeTest` pass again since [a limit on probes](main-job-in-0.7.md) was taken out, with its own test. Neither was traced, so that may only have shifted their runs.
 `StartWithoutCommandTest` is unchanged, and [can still fail on starved processors](bugs/reader-reconnects-without-pause.md).
 
 **The whole audit did not pass.** `audit/run --parallel 4` ran once at 2c769f7bc, with seed 816340, and was ended after 13 minutes. A build and the demo shared the machine.
