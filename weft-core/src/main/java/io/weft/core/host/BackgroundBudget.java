@@ -37,7 +37,7 @@ public final class BackgroundBudget {
     private static final int SAVED_BYTES = 256 << 10;
 
     /** Of the node's part of the log, a standby may always fetch so many times as much. */
-    private static final double KEEP_UP_SHARE = 1.1;
+    private static final double KEEP_UP_SHARE = 1.05;
 
     public enum Work {
         REPAIR(1.0 / 3),
@@ -330,8 +330,9 @@ public final class BackgroundBudget {
                     + (work == Work.STANDBY && restLeftNs() > 0 ? 0 : Math.max(floorBytesPerS(), part));
         }
 
+        /** Its floor makes up the rest. More than that would fill links on which a standby only just fits. */
         double keepUpBytesPerS() {
-            return work == Work.STANDBY ? Math.max(1, KEEP_UP_SHARE * lastingBytesPerS) : 0;
+            return work == Work.STANDBY ? Math.max(1, KEEP_UP_SHARE * lastingBytesPerS - LEAST_BYTES_PER_S) : 0;
         }
 
         long restNs() {

@@ -114,6 +114,15 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void aStandbyKeepsUpWithTheLogWhateverTheDelayAndTakesLittleMore() {
+        budget.onWriter(2, false, nowNs);
+        appendBytes = 20_000;
+        run(5, mb -> 1);
+        double[] mbPerS = run(8, mb -> 10 * Math.pow(10, nowNs / 1e9 - 5), Work.STANDBY, Work.CATCHING_UP);
+        assertThat(mbPerS[0]).isBetween(10.0, 15.0);
+    }
+
+    @Test
     void appendsThatHaveMovedToOtherNodesStillSetALimit() {
         run(1, mb -> 1);
         for (int i = 0; i < 60; i++, nowNs += 50 * MS) {
