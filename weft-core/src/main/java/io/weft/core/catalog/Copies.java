@@ -20,7 +20,6 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
-import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.FailedDisks;
@@ -197,12 +196,8 @@ final class Copies {
     private CopyPage page(AskCopies request) {
         Replica node = request.node();
         requireUp(node);
-        for (SegmentInfo segment : root.view().unclosedSegments().values()) {
-            if (!Partner.isReadOnly(root.view())
-                    && segment.replicas().stream()
-                            .anyMatch(replica -> replica.node() == node.node() && !replica.equals(node))) {
-                throw new Refusal(Failure.Code.NOT_FOUND, "segments of the node's last incarnation are still closing");
-            }
+        if (!Partner.isReadOnly(root.view()) && unclosed.areAnyOnEarlierIncarnationOf(node)) {
+            throw new Refusal(Failure.Code.NOT_FOUND, "segments of the node's last incarnation are still closing");
         }
         long[] segments = closed.heldBy(node.node(), request.afterSegment(), PAGE_COPIES);
         List<Closed> page = Arrays.stream(segments).mapToObj(closed::get).toList();

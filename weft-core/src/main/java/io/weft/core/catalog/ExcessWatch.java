@@ -1,7 +1,5 @@
 package io.weft.core.catalog;
 
-import io.weft.core.catalog.FreeSpace.Room;
-import io.weft.core.context.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
@@ -9,13 +7,12 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -50,7 +47,9 @@ public final class ExcessWatch {
         final boolean isFound;
 
         /** Brokers that may take some of it. The search ends once they have room for all excesses. */
-        final Set<Room> takers = new HashSet<>();
+        final BitSet takers = new BitSet();
+
+        double offeredBytes;
 
         long bytes;
         long ceilingBytes;
@@ -71,27 +70,13 @@ public final class ExcessWatch {
         }
 
         /** The ceiling falls by as much as a load passes it, so a burst costs little, and a lasting load brings the limit back. */
-        void follow(long nowBytes) {
+        void follow(long nowBytes, long heldUpBelow) {
             long grownBytes = nowBytes - bytes;
             bytes = nowBytes;
             if (grownBytes > 0) {
                 ceilingBytes +=
-                        areMovesHeldUp() ? grownBytes : -Math.min(grownBytes, Math.max(0, bytes - ceilingBytes));
+                        limit < heldUpBelow ? grownBytes : -Math.min(grownBytes, Math.max(0, bytes - ceilingBytes));
             }
-        }
-
-        boolean areMovesHeldUp() {
-            return !isRepairSettled.getAsBoolean()
-                    || brokers().stream().anyMatch(each -> !freeSpace.canStore(each) && isLarger(each));
-        }
-
-        /** With equal limits a load does not wait for a broker that is away, since that one may never return. */
-        boolean waitsFor(Member broker) {
-            return freeSpace.canStore(broker) || isFound || isLarger(broker);
-        }
-
-        boolean isLarger(Member broker) {
-            return retention.limitOf(broker.id()) > limit;
         }
 
         /** What a load adds leaves half of the disks' free space to publishers. */
@@ -127,20 +112,25 @@ public final class ExcessWatch {
         excesses.keySet().retainAll(root.view().members().keySet());
         // A new leader asks for every broker's, and a large cluster has thousands, so they are gone through only once.
         Map<Integer, List<Long>> open = limitsAreKnown() ? Map.of() : openByNode();
-        root.view().members().keySet().forEach(node -> note(node, open.getOrDefault(node, List.of())));
+        long heldUpBelow = excesses.isEmpty() ? 0 : limitBelowWhichMovesAreHeldUp();
+        root.view().members().keySet().forEach(node -> note(node, open.getOrDefault(node, List.of()), heldUpBelow));
         if (excesses.isEmpty()) {
             return Map.of();
         }
-        findTakers();
+        TakerSearch search = new TakerSearch(brokers().stream()
+                .map(freeSpace::lastKnown)
+                .filter(room -> room.offeredBytes() > 0)
+                .toList());
+        findTakers(search);
         List<Excess> movable = excesses.values().stream()
                 .filter(excess -> !excess.takers.isEmpty())
                 .toList();
-        Set<Room> takers = new HashSet<>();
-        movable.forEach(excess -> takers.addAll(excess.takers));
-        double share = offeredBytes(takers) / bytesOf(movable);
+        BitSet takers = new BitSet();
+        movable.forEach(excess -> takers.or(excess.takers));
+        double share = search.offeredBytes(takers) / bytesOf(movable);
         Map<Integer, Long> spared = new HashMap<>();
         for (Excess excess : movable) {
-            double roomBytes = Math.min(offeredBytes(excess.takers), Math.ceil(share * excess.bytes));
+            double roomBytes = Math.min(excess.offeredBytes, Math.ceil(share * excess.bytes));
             spared.put(excess.node, (long) Math.max(0, Math.min(roomBytes, excess.mostBytes())));
         }
         return spared;
@@ -162,7 +152,18 @@ public final class ExcessWatch {
                 .allMatch(node -> Objects.equals(limits.get(node), retention.limitOf(node)));
     }
 
-    private void note(int node, List<Long> open) {
+    /** Moves wait for repair, and for a broker with a larger limit that is away. */
+    private long limitBelowWhichMovesAreHeldUp() {
+        return !isRepairSettled.getAsBoolean()
+                ? Long.MAX_VALUE
+                : brokers().stream()
+                        .filter(broker -> !freeSpace.canStore(broker))
+                        .mapToLong(broker -> retention.limitOf(broker.id()))
+                        .max()
+                        .orElse(0);
+    }
+
+    private void note(int node, List<Long> open, long heldUpBelow) {
         long limit = retention.limitOf(node);
         long bytes = closed.batchBytesOn(node) - limit;
         boolean isNew = !Objects.equals(limits.put(node, limit), limit);
@@ -177,7 +178,7 @@ public final class ExcessWatch {
             excesses.put(node, new Excess(node, limit, bytes, isNew));
         } else {
             known.addFound(lateBytes);
-            known.follow(bytes);
+            known.follow(bytes, heldUpBelow);
         }
     }
 
@@ -211,46 +212,55 @@ public final class ExcessWatch {
                 .sum();
     }
 
-    private void findTakers() {
-        excesses.values().forEach(excess -> excess.takers.clear());
-        List<Room> rooms = brokers().stream()
-                .map(freeSpace::lastKnown)
-                .filter(room -> room.offeredBytes() > 0)
-                .toList();
-        long neededBytes = bytesOf(excesses.values());
-        Map<Integer, Excess> searching = new HashMap<>(excesses);
-        for (Holders group : closed.groups()) {
-            if (searching.isEmpty() || rooms.isEmpty()) {
-                return;
+    private void findTakers(TakerSearch search) {
+        BitSet all = search.where(broker -> true);
+        Map<Long, BitSet> awaitedByLimit = new HashMap<>();
+        // By node: the brokers that its search has yet to find a group for.
+        Map<Integer, BitSet> searching = new HashMap<>();
+        for (Excess excess : excesses.values()) {
+            excess.takers.clear();
+            excess.offeredBytes = 0;
+            // With equal limits a load does not wait for a broker that is away, since that one may never return.
+            BitSet awaited = excess.isFound
+                    ? all
+                    : awaitedByLimit.computeIfAbsent(
+                            excess.limit,
+                            limit -> search.where(
+                                    broker -> freeSpace.canStore(broker) || retention.limitOf(broker.id()) > limit));
+            if (!awaited.isEmpty()) {
+                searching.put(excess.node, (BitSet) awaited.clone());
             }
-            for (int i = 0; i < group.nodes.size(); i++) {
-                Excess excess = searching.get(group.nodes.getInt(i));
-                if (excess != null && addTakers(excess, group, rooms) && offeredBytes(excess.takers) >= neededBytes) {
-                    searching.remove(excess.node);
+        }
+        long neededBytes = bytesOf(excesses.values());
+        for (Holders group : closed.groups()) {
+            for (int i = 0; i < group.nodes.size() && !searching.isEmpty(); i++) {
+                int node = group.nodes.getInt(i);
+                BitSet left = searching.get(node);
+                if (left != null) {
+                    Excess excess = Objects.requireNonNull(excesses.get(node));
+                    addTakers(excess, group, search, left);
+                    if (excess.offeredBytes >= neededBytes || left.isEmpty()) {
+                        searching.remove(node);
+                    }
                 }
             }
         }
     }
 
-    private boolean addTakers(Excess excess, Holders group, List<Room> rooms) {
+    private void addTakers(Excess excess, Holders group, TakerSearch search, BitSet left) {
         Map<Integer, Member> members = root.view().members();
-        Member source = Objects.requireNonNull(members.get(excess.node));
         List<Member> holders = group.nodes.intStream().mapToObj(members::get).toList();
-        List<Room> more = rooms.stream()
-                .filter(room -> !excess.takers.contains(room)
-                        && excess.waitsFor(room.broker())
-                        && ReplicaPlacement.mayReplace(holders, source, room.broker()))
-                .toList();
-        return !more.isEmpty() && hasBatches(group) && excess.takers.addAll(more);
+        BitSet more = search.replacing(Objects.requireNonNull(members.get(excess.node)), holders, left);
+        if (!more.isEmpty() && hasBatches(group)) {
+            left.andNot(more);
+            excess.takers.or(more);
+            excess.offeredBytes += search.offeredBytes(more);
+        }
     }
 
     private boolean hasBatches(Holders group) {
         return IntStream.range(0, group.size())
                 .anyMatch(i -> closed.get(group.segment(i)).kind() == Kind.BATCHES);
-    }
-
-    private static double offeredBytes(Set<Room> rooms) {
-        return rooms.stream().mapToDouble(Room::offeredBytes).sum();
     }
 
     private static long bytesOf(Collection<Excess> some) {

@@ -92,6 +92,17 @@ final class UnclosedSegments {
         return progress.containsKey(segment);
     }
 
+    boolean areAnyOnEarlierIncarnationOf(Replica node) {
+        for (SegmentInfo segment : root.view().unclosedSegments().values()) {
+            for (Replica replica : segment.replicas()) {
+                if (replica.node() == node.node() && replica.incarnation() != node.incarnation()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** A segment as it would be if it closed now. */
     Closed soFar(SegmentInfo info) {
         Progress known = progress.get(info.id());

@@ -116,13 +116,16 @@ final class LeaderFinder {
         }
     }
 
-    /** Tells the voters and the top of the tree that this node leads. */
+    /** Tells the voters, the top of the tree and the shards' owners that this node leads. Publishers wait until those know. */
     void announce(Leader self, ClusterView view) {
         own = self;
         learn(self);
         announcedNs = loop.nowNs();
         Set<String> addresses = new LinkedHashSet<>(self.voters());
         view.members().values().stream().limit(Tree.FANOUT).forEach(member -> addresses.add(member.address()));
+        view.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(view.members().get(shard.node())))
+                .forEach(owner -> addresses.add(owner.address()));
         addresses.remove(self.address());
         addresses.forEach(address -> compareWith(address, () -> {}));
     }
