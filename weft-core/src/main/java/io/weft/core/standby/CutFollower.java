@@ -177,7 +177,7 @@ final class CutFollower {
         problem = isProblemOfLoad ? "" : problem;
         isClose = problem.isEmpty() && loop.nowNs() - ended.askedNs() < Times.RELAYED_CALL_NS;
         wantedEnd = ended.cut().wantedEnd();
-        probe.onCut();
+        probe.onCut(ended.cameNs());
     }
 
     private void onFailure(Failure failure, boolean isOfLoad) {
@@ -237,7 +237,7 @@ final class CutFollower {
                 .thenApply(cut -> {
                     reportedEnd = cut.counters().end();
                     if (failedLoads == failedBefore) {
-                        loader.add(new CutLoader.Pending(cut, window, askedMs, askedNs));
+                        loader.add(new CutLoader.Pending(cut, window, askedMs, askedNs, loop.nowNs()));
                     }
                     return new Done();
                 });

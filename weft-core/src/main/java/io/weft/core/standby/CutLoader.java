@@ -40,8 +40,8 @@ final class CutLoader {
     private final BiConsumer<Pending, @Nullable Failure> onEnded;
     private final Deque<Pending> pending = new ArrayDeque<>();
 
-    /** A cut, with the window and the times of the question for it. */
-    record Pending(Cut cut, long window, long askedMs, long askedNs) {}
+    /** A cut, with the window and the times of the question for it, and the time of the answer. */
+    record Pending(Cut cut, long window, long askedMs, long askedNs, long cameNs) {}
 
     /** {@code onEnded} hears of each cut that has loaded or failed. */
     CutLoader(Pair pair, Leadership leadership, SegmentCopier copier, BiConsumer<Pending, @Nullable Failure> onEnded) {

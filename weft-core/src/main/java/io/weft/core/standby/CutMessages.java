@@ -64,9 +64,17 @@ final class CutMessages {
         }
     }
 
-    /** {@code promotedFrom} is the pair that its latest promotion ended, or 0. */
+    /**
+     * @param promotedFrom the pair that its latest promotion ended, or 0
+     * @param ledMs for how long its leader has led, and so retention's clocks have run at least
+     */
     @Sized
-    record Standing(int format, History history, Partner partner, long promotedFrom) {}
+    record Standing(
+            int format,
+            History history,
+            Partner partner,
+            long promotedFrom,
+            @Added long ledMs) {}
 
     /** Asks for more of the latest cut. */
     @Tag(0x57DB0022)

@@ -87,6 +87,7 @@ final class CutSource {
     private long handedOverVersion;
 
     private long wantedEnd;
+    private long leadsNs;
     private long heardNs;
     private String problem = "";
     private boolean isOnFirstCopy;
@@ -103,6 +104,7 @@ final class CutSource {
     }
 
     void onLeading() {
+        leadsNs = loop.nowNs();
         confirmedNs = pair.standbyHadMs() == 0 ? OptionalLong.empty() : agoNs(wallMs() - pair.standbyHadMs());
         heardNs = confirmedNs.orElse(loop.nowNs());
         isOnFirstCopy = false;
@@ -242,7 +244,12 @@ final class CutSource {
     Standing onAskStanding(AskStanding ask) {
         requireCopyable();
         Parting parting = root.view().fact(Parting.class);
-        return new Standing(root.view().format(), pair.history(), pair.self(), parting == null ? 0 : parting.pair());
+        return new Standing(
+                root.view().format(),
+                pair.history(),
+                pair.self(),
+                parting == null ? 0 : parting.pair(),
+                TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - leadsNs));
     }
 
     Rows onAskRows(AskRows ask) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Asks the other cluster, before a promotion, whether it has detached this standby or been promoted itself. Silence is no objection,
  * since a promotion is for a primary that is lost.
  *
- * <p>It also notes how long ago the last cut came, so that what has expired on the primary since then does not come back. That counts
- * only briefly: age stands still while a cluster is down, and nobody knows when the primary stopped.
+ * <p>It also notes how long ago the last cut came, so that what has expired on the primary since then does not come back. Age stands
+ * still while a cluster is down. So that counts as far as the primary says that it has run, and only briefly if it is silent.
  */
 final class PromotionProbe {
     private static final Failure ASKING =
@@ -40,12 +40,12 @@ final class PromotionProbe {
         this.pair = pair;
         this.leadership = leadership;
         this.link = link;
-        onCut();
+        onCut(leadership.loop().nowNs());
     }
 
-    /** The cut that is loaded came no later than now. */
-    void onCut() {
-        cutNs = leadership.loop().nowNs();
+    /** The cut that is loaded came no later than this. */
+    void onCut(long cameNs) {
+        cutNs = cameNs;
     }
 
     /** Why a promotion must not be proposed now, or null. A standby that finds itself detached has that role by then. */
@@ -72,7 +72,11 @@ final class PromotionProbe {
 
     private CompletableFuture<Boolean> judge(Map<String, Standing> answers) {
         long id = pair.partner().id();
-        long silentMs = TimeUnit.NANOSECONDS.toMillis(Math.min(leadership.loop().nowNs() - cutNs, Times.REQUEST_NS));
+        long ranMs = answers.values().stream()
+                .filter(other -> other.partner().id() == id && other.partner().role() == Role.PRIMARY)
+                .mapToLong(Standing::ledMs)
+                .reduce(TimeUnit.NANOSECONDS.toMillis(Times.REQUEST_NS), Math::max);
+        long silentMs = Math.min(TimeUnit.NANOSECONDS.toMillis(leadership.loop().nowNs() - cutNs), ranMs);
         return leadership
                 .commit(
                         answers.entrySet().stream().anyMatch(answer -> hasDetached(answer.getKey(), answer.getValue()))

@@ -9,6 +9,7 @@ import io.weft.client.Lag;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching;
 import io.weft.testing.sim.SimMachine;
@@ -80,6 +81,31 @@ class AfterAPromotionTest {
 
         assertThat(keptOf(sites.west, "brief")).isEmpty();
         assertThat(keptOf(sites.west, "lasting")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPrimaryThatAnswersSaysForHowLongItsMessagesHaveAged(boolean wasDown) {
+        sites.east.await(sites.client(sites.east).admin().topics().create("brief", 1, Map.of("retention.time", "30s")));
+        Publisher publisher = sites.publisher(sites.east);
+        sites.publish(publisher, "brief", 0, 6);
+        sites.awaitCaughtUp(sites.west);
+        sites.dropIf(frame -> frame.type() == FrameType.FETCH
+                && sites.west.machines().contains(frame.from())
+                && sites.east.machines().contains(frame.to()));
+        sites.publish(publisher, "other", 0, 1);
+        if (wasDown) {
+            sites.east.machines().forEach(SimMachine::kill);
+        }
+        sites.world.run(ofSeconds(40));
+        if (wasDown) {
+            sites.east.ids().forEach(sites.east::start);
+            sites.east.awaitHealthy();
+        }
+        assertThat(keptOf(sites.east, "brief")).hasSize(wasDown ? 6 : 0);
+        sites.promote(sites.west);
+
+        assertThat(keptOf(sites.west, "brief")).hasSize(wasDown ? 6 : 0);
     }
 
     @Test
