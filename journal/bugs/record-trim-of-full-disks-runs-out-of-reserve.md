@@ -8,6 +8,7 @@ The first trim was withdrawn in 5 of 5 runs. In three of them the third to sixth
 **Cause,** from reading the code. The archive may use half of the reserve, which is 128 MiB. A trim frees nothing before it has passed whole segments and extents of that size, of which several were written side by side. Evacuation and parallel jobs take the same room, and the command gives up after 10 s.
 
 **Fix.** Without an object store, the archive copies the log's oldest part before the disks are full (`FirstRelief`). That is as much as a trim must pass to free whole extents: f+2 segments for each lane, on each broker. It begins when a broker has room for less than twice that, plus an eighth of what it holds, since its reports of a large disk are coarse.
+It stops an eighth of the way into the reserve. A first version did not, and left two disks no room for commits.
 The first step of a trim then needs no room, and frees what the next one needs.
 
 | Option | Verdict |
@@ -18,4 +19,4 @@ The first step of a trim then needs no room, and frees what the next one needs.
 
 **Test.** `TrimOfFullDisksTest.whatATrimNeedsIsCopiedWhileTheDisksStillHaveRoom`. On real processes, the first trim of the case above went through.
 
-**Cost.** The kept messages of that part are stored twice until it is trimmed. In the case above, where it is most of the log, the disks took 13,100 messages in place of 17,900.
+**Cost.** The kept messages of that part are stored twice until it is trimmed. In the case above, where it is most of the log, the disks took 12,300 to 13,500 messages in place of 17,900.

@@ -38,6 +38,9 @@ final class RangeCutter {
 
     private long copiedNs;
 
+    /** The same while the disks have room, for a trim that nobody has asked for yet. */
+    private long ahead;
+
     /** When it may next look whether the disks are filling. */
     private long roomCheckNs;
 
@@ -87,9 +90,11 @@ final class RangeCutter {
         if (isEager && leases.isEmpty() && loop.nowNs() - copiedNs > LONGEST_WAIT_NS) {
             wanted = end;
         }
+        long due =
+                ahead > Math.max(from, wanted) && archive.catalog.firstRelief().hasRoom() ? ahead : wanted;
         return leases.size() >= MOST_LEASES
                 ? Optional.empty()
-                : range(from, isEager && end - from >= positions ? end : wanted);
+                : range(from, isEager && end - from >= positions ? end : due);
     }
 
     private void stayAheadOfTrims(long from, long end) {
@@ -107,7 +112,7 @@ final class RangeCutter {
     private void stayAheadOfFullDisks() {
         FirstRelief relief = archive.catalog.firstRelief();
         boolean isNear = relief.isNear();
-        wanted = isNear ? Math.max(wanted, relief.position()) : wanted;
+        ahead = isNear ? relief.position() : 0;
         roomCheckNs = loop.nowNs() + (isNear ? LONGEST_WAIT_NS : Archiver.TICK_NS);
     }
 

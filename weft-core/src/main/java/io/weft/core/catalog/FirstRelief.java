@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  */
 public final class FirstRelief {
     private static final int EARLY_SHARE = 8;
+    private static final int RESERVE_SHARE = 8;
 
     private final RootState root;
     private final Settings own;
@@ -39,6 +40,15 @@ public final class FirstRelief {
             long spareBytes = freeSpace.spareBytes(broker.id());
             return spareBytes < neededBytes + closed.batchBytesOn(broker.id()) / EARLY_SHARE;
         });
+    }
+
+    /** Whether a copy that no trim waits for may go on. It leaves most of the reserve to commits and repair. */
+    public boolean hasRoom() {
+        long leastBytes = -own.get(StoreSettings.RESERVED_BYTES) / RESERVE_SHARE;
+        return freeSpace.all().stream()
+                        .filter(room -> freeSpace.spareBytes(room.broker().id()) > leastBytes)
+                        .count()
+                > root.faults();
     }
 
     public long position() {
