@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.FeedMessages.Pulse;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import io.weft.protocol.feed.FeedMessages.Redirect;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -47,6 +48,7 @@ public final class FeedClient {
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
                 .onNotice(Pulse.class, this::onPulse)
+                .onNotice(Redirect.class, this::onRedirect)
                 .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
         this.slow = new SlowRelays(loop, this::leave);
@@ -95,6 +97,12 @@ public final class FeedClient {
         slow.watch(server, ring);
     }
 
+    /** Takes back what has been held against a server. */
+    void pardon(String server) {
+        slow.pardon(server);
+        avoidedUntilNs.remove(server);
+    }
+
     /** Avoids a server, and fails the pulls that it has. */
     private void leave(String server) {
         if (isUsable(server)) {
@@ -102,8 +110,13 @@ public final class FeedClient {
             links.entrySet().stream()
                     .filter(link -> link.getKey().address().equals(server))
                     .map(Map.Entry::getValue)
+                    .filter(link -> !link.pulls.isEmpty())
                     .toList()
-                    .forEach(link -> failAll(link, cause));
+                    .forEach(link -> {
+                        // What is queued for it would keep a full link busy for seconds.
+                        link.session.close();
+                        failAll(link, cause);
+                    });
         }
         avoid(server);
     }
@@ -135,10 +148,18 @@ public final class FeedClient {
     private void onChunk(Session session, ByteBuf body) {
         Link link = link(session);
         link.frames++;
+        link.framedBytes = session.connection().receivedBytes();
         Chunks.Header header = Chunks.readHeader(body);
         Pull pull = link.pulls.get(header.pull());
         if (pull != null) {
             pull.onFrame(header, body, decoder);
+        }
+    }
+
+    private void onRedirect(Session session, Redirect redirect) {
+        InterestReporter reporter = link(session).reporters.get(redirect.reader());
+        if (reporter != null) {
+            reporter.onRedirect(redirect);
         }
     }
 
@@ -171,7 +192,11 @@ public final class FeedClient {
     static final class Link {
         final Session session;
         final Map<Integer, Pull> pulls = new LinkedHashMap<>();
+        final Map<Integer, InterestReporter> reporters = new HashMap<>();
         long frames;
+
+        /** What it had received when its last frame was complete. */
+        long framedBytes;
 
         private final String server;
 

@@ -9,7 +9,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
-import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private static final int RETURN_TICKS = 20;
 
-    /** How long it keeps away from a server on which it lost ground. It leaves no other for that meanwhile. */
-    private static final int PASS_OVER_TICKS = 60 * RETURN_TICKS;
-
     /** As many servers may be down at once by default. */
     private static final int QUICK_MOVES = 2;
 
@@ -34,6 +31,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private final long readScope;
     private final int creditBytes;
     private final BooleanSupplier hasRoom;
+    private final Ground ground;
     private final Listener listener;
     private final Loop.Timer ticker;
     private ReadPlan plan;
@@ -41,11 +39,12 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private @Nullable Pull pull;
     private String server = "";
     private String advised;
-    private String passedOver = "";
-    private int passedOverTicks;
+    private boolean isFirm;
 
-    /** Since a frame last took a whole tick. A move would waste what is on its way. */
-    private int calmTicks;
+    /** Whether a frame has been arriving for a whole tick. A move would waste it. */
+    private boolean isInFrame;
+
+    private boolean isAsking;
 
     /** Pulls that have failed since the last chunk. Each makes a server begin afresh, so the next ones wait longer. */
     private int failures;
@@ -69,6 +68,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
             long readScope,
             int creditBytes,
             BooleanSupplier hasRoom,
+            Ground ground,
             Listener listener) {
         this.client = client;
         this.plan = plan;
@@ -80,47 +80,37 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         this.readScope = readScope;
         this.creditBytes = creditBytes;
         this.hasRoom = hasRoom;
+        this.ground = ground;
         this.listener = listener;
         this.ticker = client.loop().every(TICK_NS, this::tick);
         open();
     }
 
-    void replan(ReadPlan newPlan, String newAdvised) {
+    /** {@code firm} advice holds even if that server's echoes are late. */
+    void replan(ReadPlan newPlan, String newAdvised, boolean firm) {
+        boolean changes = !advised.equals(newAdvised) || firm != isFirm;
         plan = newPlan;
-
         advised = newAdvised;
+        isFirm = firm;
+        if (firm && changes) {
+            client.pardon(advised);
+        }
         if (pull != null) {
-            pull.among(plan.ring());
+            pull.among(rivals());
+        }
+        if (changes) {
+            tryBetterServer();
         }
     }
 
     /** Whether it has found the advised server silent or slow. */
     boolean shunsAdvised() {
-        return plan.ring().contains(advised) && !advised.equals(usableServer());
+        return isAdvised() && !advised.equals(usableServer());
     }
 
     /** Whether server after server has had no room for it. Those who have room may keep it for ever. */
     boolean isCrowdedOut() {
         return refusals > QUICK_MOVES;
-    }
-
-    /** Does not wait for a calm moment to follow the latest advice. */
-    void moveNow() {
-        if (pull != null) {
-            tryBetterServer(pull);
-        }
-    }
-
-    /** The reader is far behind, wants more, and still loses ground. Echoes do not show a server that cannot take its bytes in. */
-    void onLosingGround() {
-        if (pull != null
-                && passedOver.isEmpty()
-                && calmTicks == pullTicks
-                && plan.ring().size() > 1) {
-            passedOver = server;
-            passedOverTicks = PASS_OVER_TICKS;
-            tryBetterServer(pull);
-        }
     }
 
     @Override
@@ -140,17 +130,18 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         failures = 0;
         refusals = 0;
         stalledTicks = 0;
-
         if (nextPosition >= to) {
             close();
+        } else if (isInFrame && isFirm && !advised.equals(server)) {
+            client.loop().execute(this::tryBetterServer);
         }
+        isInFrame = false;
         listener.onChunk(chunk);
     }
 
     @Override
     public void onProgress() {
-        calmTicks = 0;
-
+        isInFrame = true;
         stalledTicks = 0;
     }
 
@@ -170,34 +161,47 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
 
     private void tick() {
         pullTicks++;
-        calmTicks++;
-        if (passedOverTicks > 0 && --passedOverTicks == 0) {
-            passedOver = "";
-        }
         boolean waiting = (pull == null || pullTicks < Pull.SETTLED_TICKS) && hasRoom.getAsBoolean();
         stalledTicks = waiting ? stalledTicks + 1 : 0;
         if (pauseTicks > 0) {
             pauseTicks--;
         } else if (pull == null) {
             open();
-        } else if (pullTicks % RETURN_TICKS == 0 && calmTicks >= Math.min(pullTicks, Pull.SETTLED_TICKS)) {
-            tryBetterServer(pull);
+        } else if (pullTicks % RETURN_TICKS == 0) {
+            tryBetterServer();
         }
     }
 
-    private void tryBetterServer(Pull current) {
+    private void tryBetterServer() {
+        Pull current = pull;
         String better = usableServer();
-        if (better != null && !better.equals(server)) {
-            Runnable move = () -> {
-                if (pull == current && hasRoom.getAsBoolean()) {
-                    closePull();
-                    open();
-                }
-            };
-            client.linkTo(endpoint(better))
-                    .session
-                    .call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), silence -> {});
+        boolean isAsGood = isAdvised() && !advised.equals(better) && plan.ring().contains(server);
+        if (current == null || better == null || isAsGood || better.equals(server) || isAsking || !mayMove()) {
+            return;
         }
+        isAsking = true;
+        Runnable move = () -> {
+            isAsking = false;
+            if (pull == current && hasRoom.getAsBoolean() && !server.equals(usableServer())) {
+                current.abandon();
+                pull = null;
+                open();
+            }
+        };
+        client.linkTo(endpoint(better)).session.call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), failure -> {
+            // A relay refuses echoes while it loses packets, and so does any whose link is full.
+            if (isFirm && failure.code() == Failure.Code.UNAVAILABLE) {
+                move.run();
+            } else {
+                isAsking = false;
+                client.avoid(better);
+            }
+        });
+    }
+
+    /** A move wastes what is on its way. That is worth it for one that is held back, or whose place another needs. */
+    private boolean mayMove() {
+        return ground.isHeld() || (!isInFrame && (isFirm || !ground.isBehind() || plan.spares().contains(server)));
     }
 
     private void open() {
@@ -206,16 +210,30 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         if (chosen != null && hasRoom.getAsBoolean()) {
             server = chosen;
             pullTicks = 0;
-            calmTicks = 0;
+            isInFrame = false;
             pull = new Pull(client, endpoint(chosen), nextPosition, to, filter, readScope, creditBytes, this)
-                    .among(plan.ring());
+                    .among(rivals())
+                    .on(ground);
         }
     }
 
     private @Nullable String usableServer() {
-        Stream<String> ring = Ranking.of(key, plan.ring()).stream()
-                .sorted(Comparator.comparing(passedOver::equals).thenComparing(each -> !advised.equals(each)));
-        return client.firstUsable(Stream.concat(ring, Ranking.of(key, plan.spares()).stream()));
+        return client.firstUsable(Stream.of(
+                        isAdvised() ? List.of(advised) : List.<String>of(),
+                        Ranking.of(key, plan.ring()),
+                        Ranking.of(key, plan.spares()))
+                .flatMap(List::stream)
+                .distinct());
+    }
+
+    /** Advice may name a server of another zone. One that has left the zone's own ring will soon be replaced. */
+    private boolean isAdvised() {
+        return plan.ring().contains(advised) || (!advised.isEmpty() && !plan.zone().isEmpty() && !plan.zone().contains(advised));
+    }
+
+    /** Those against which its server's echoes are timed. */
+    private List<String> rivals() {
+        return isFirm ? List.of() : plan.ring();
     }
 
     private Endpoint endpoint(String address) {

@@ -7,7 +7,8 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
+import io.weft.protocol.feed.FeedMessages.Redirect;
+import io.weft.protocol.feed.FeedMessages.Standing;
 import io.weft.protocol.time.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class InterestReporter {
     private final Filter filter;
     private final boolean maySubscribe;
     private final Runnable onAdvice;
-    private @Nullable Session session;
+    private FeedClient.@Nullable Link link;
     private @Nullable Advice advice;
     private long sinceNs;
     private long bytes;
@@ -55,25 +56,31 @@ final class InterestReporter {
 
     /** Whether it has got so much more than it last reported that the advice may be wrong. */
     boolean hasSurged() {
-        return session != null && bytes > SURGE_BYTES + 8 * reportedBytesPerS;
+        return link != null && bytes > SURGE_BYTES + 8 * reportedBytesPerS;
     }
 
-    void report(List<String> ring, int key, String rack, long delayNs) {
+    void onRedirect(Redirect redirect) {
+        if (advice != null) {
+            advice = new Advice(false, advice.subscribe(), redirect.server(), false, redirect.firm());
+            onAdvice.run();
+        }
+    }
+
+    void report(List<String> ring, int key, String rack, long delayNs, @Nullable Standing standing) {
         if (ring.isEmpty()) {
             return;
         }
-        Session counting = client.linkTo(new Endpoint(ring.get(ring.size() - 1), Service.FEED, 0)).session;
+        FeedClient.Link counting = client.linkTo(new Endpoint(ring.get(ring.size() - 1), Service.FEED, 0));
         // A server that has just taken over has not heard from the other readers yet.
-        boolean believed = advice == null || counting == session;
-        if (counting != session) {
+        boolean believed = advice == null || counting == link;
+        if (counting != link) {
             close();
-            session = counting;
+            link = counting;
+            counting.reporters.put(number, this);
         }
         long nowNs = client.loop().nowNs();
         double seconds = Math.max(1, nowNs - sinceNs) / 1e9;
-        String server = ring.contains(advisedServer())
-                ? advisedServer()
-                : Ranking.of(key, ring).get(0);
+        String server = advisedServer().isEmpty() ? Ranking.of(key, ring).get(0) : advisedServer();
         Interest interest = new Interest(
                 number,
                 filter,
@@ -82,14 +89,15 @@ final class InterestReporter {
                 (long) (bytes / seconds),
                 (long) (batches / seconds),
                 rack,
-                delayNs);
+                delayNs,
+ standing);
         reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;
         batches = 0;
-        counting.call(
+        counting.session.call(
                 interest,
-                Times.CALL_NS,
+                Times.LONG_CALL_NS,
                 answer -> {
                     advice = believed ? answer : advice;
                     onAdvice.run();
@@ -98,9 +106,10 @@ final class InterestReporter {
     }
 
     void close() {
-        if (session != null) {
-            session.tell(new DropInterest(number));
-            session = null;
+        if (link != null) {
+            link.session.tell(new DropInterest(number));
+            link.reporters.remove(number);
+            link = null;
         }
     }
 }

@@ -11,7 +11,9 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import io.weft.protocol.feed.FeedMessages.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final int key;
     private final boolean maySubscribe;
     private final InterestReporter interest;
+    private final Ground ground;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Loop.Timer watcher;
     private long nextPosition;
@@ -50,15 +53,8 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** Where the log ended when it was last advised to subscribe. It is at the tail if it gets there before the next advice. */
     private long tailPosition = NOWHERE;
 
-    /** How many positions it was behind then. */
-    private long lag;
-
-    /** When it learned that, unless it was catching up. */
-    private long askedNs = NOWHERE;
-
-    /** How long it then waited to get there. */
-    private long delayNs;
-
+    private boolean hasReplanned;
+    private boolean shuns;
     private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
     private int crowdedOutWatches;
@@ -89,6 +85,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         // What a pull brings is not counted in a node's memory.
         this.maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
+        this.ground = new Ground(this::askEnd, this::report);
         this.watcher = home.loop().every(Times.SLOW_TICK_NS, this::watch);
         plan();
     }
@@ -126,14 +123,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     @Override
     public void onChunk(ReadChunk chunk) {
         if (nextPosition < tailPosition && chunk.endPosition() >= tailPosition) {
-            delayNs = waitedNs();
             home.loop().execute(this::choose);
         }
         long block = loneBlock();
         nextPosition = chunk.endPosition();
         if (loneBlock() != block && plan != null && source instanceof FeedSubscriber subscriber) {
-            subscriber.replan(plan, advisedServer(plan));
-            subscriber.moveNow();
+            subscriber.replan(plan, advisedServer(plan), isFirm());
         }
         interest.count(chunk);
         int bytes = chunk.bytes();
@@ -157,7 +152,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         } else if (crowdedOutWatches > 0) {
             crowdedOutWatches--;
         }
-        if (!planning && (--watchesLeft <= 0 || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
+        boolean shunned = shuns;
+        shuns = source instanceof FeedSubscriber subscriber && subscriber.shunsAdvised();
+        if (!planning && (--watchesLeft <= 0 || (shuns && !shunned) || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
             watchesLeft = REPLAN_WATCHES;
             plan();
         }
@@ -175,13 +172,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void follow(ReadPlan latest) {
         planning = false;
+        hasReplanned = plan != null;
         plan = latest;
         home.workers().forEach(worker -> worker.setZone(latest.zone()));
-        boolean counts = wish.relays != RelayUse.NEVER && (maySubscribe || !wish.filter.isAll() || latest.relayed());
-        if (!closed && (counts || !latest.mayFetch())) {
-            interest.report(latest.ring(), key, home.rack(), latestDelayNs());
-        }
-        if (path == null && (bestPath(latest) == Path.SUBSCRIBED || (counts && maySubscribe && sharesKeys()))) {
+        report();
+        if (path == null && (bestPath(latest) == Path.SUBSCRIBED || (counts(latest) && maySubscribe && sharesKeys()))) {
             // Advice is worth a short wait, since a move would waste the frames that are on their way.
             home.loop().schedule(TICK_NS, this::choose);
         } else {
@@ -189,47 +184,38 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         }
     }
 
+    private boolean counts(ReadPlan latest) {
+        return wish.relays != RelayUse.NEVER && (maySubscribe || !wish.filter.isAll() || latest.relayed());
+    }
+
+    private void report() {
+        if (!closed && plan != null && (counts(plan) || !plan.mayFetch())) {
+            boolean keepsAway = source instanceof FeedSubscriber subscriber && subscriber.shunsAdvised();
+            Standing standing = path == Path.SUBSCRIBED ? ground.standing() : null;
+            long delayNs = standing == null ? 0 : ground.lostNs();
+            interest.report(plan.ring(), key, home.rack(), keepsAway ? Long.MAX_VALUE : delayNs, standing);
+        }
+    }
+
     private void onAdvice() {
         Advice advice = interest.advice();
-        if (!closed && (path == Path.SUBSCRIBED || (advice != null && advice.subscribe()))) {
-            long earlierEnd = tailPosition;
-            home.askIndex(new AskBounds(), bounds -> onEnd(earlierEnd, bounds.end()), failure -> {});
-        }
         tailPosition = NOWHERE;
-        askedNs = NOWHERE;
         choose();
-    }
-
-    private void onEnd(long earlierEnd, long end) {
-        long earlierLag = lag;
-        tailPosition = end;
-        lag = Math.min(end, to) - nextPosition;
-        boolean catchingUp = earlierEnd == NOWHERE || (nextPosition < earlierEnd && lag < earlierLag);
-        askedNs = catchingUp ? NOWHERE : home.loop().nowNs();
-        delayNs = waitedNs();
-        boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
-        if (losing && !closed && wantsMore() && source instanceof FeedSubscriber subscriber) {
-            subscriber.onLosingGround();
+        if (!closed && path != Path.SUBSCRIBED && advice != null && advice.subscribe()) {
+            askEnd(end -> {
+                tailPosition = end;
+                choose();
+            });
         }
-        choose();
     }
 
-    private long latestDelayNs() {
-        if (source instanceof FeedSubscriber subscriber && subscriber.shunsAdvised()) {
-            return Long.MAX_VALUE;
-        }
-        return nextPosition < tailPosition ? waitedNs() : delayNs;
+    private void askEnd(LongConsumer onEnd) {
+        home.askIndex(new AskBounds(), bounds -> onEnd.accept(bounds.end()), failure -> {});
     }
 
-    /** Zero unless the wait is its head's doing. */
-    private long waitedNs() {
-        return askedNs != NOWHERE && path == Path.SUBSCRIBED && wantsMore()
-                ? 1 + home.loop().nowNs() - askedNs
-                : 0;
-    }
-
-    private boolean wantsMore() {
-        return heldBytes.get() < wish.bufferBytes / 8;
+    private boolean isFirm() {
+        Advice advice = interest.advice();
+        return advice != null && advice.firm();
     }
 
     private Path bestPath(ReadPlan latest) {
@@ -242,7 +228,8 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
             return Path.SUBSCRIBED;
         }
         boolean advised = advice != null && advice.subscribe();
-        return advised && (path == Path.SUBSCRIBED || sharesKeys() || nextPosition >= tailPosition)
+        // Late readers share what a relay gathers, unless they are soon done. A broker as their head would only add a crossing.
+        return advised && ((relayed && hasReplanned) || path == Path.SUBSCRIBED || sharesKeys() || nextPosition >= tailPosition)
                 ? Path.SUBSCRIBED
                 : Path.DIRECT;
     }
@@ -271,7 +258,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void choose() {
         if (plan != null && source instanceof FeedSubscriber subscriber) {
-            subscriber.replan(plan, advisedServer(plan));
+            subscriber.replan(plan, advisedServer(plan), isFirm());
         }
         if (closed || plan == null || nextPosition >= to || !hasRoom() || bestPath(plan) == path) {
             return;
@@ -305,6 +292,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         wish.readScope,
                         wish.bufferBytes / 2,
                         this::hasRoom,
+                        ground,
                         this);
         };
     }

@@ -15,6 +15,9 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.feed.FeedMessages.Echo;
+import io.weft.protocol.time.Times;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -36,6 +39,9 @@ public final class Pull implements ChunkSource {
 
     private static final int MOST_GRACE_TICKS = 100;
 
+    /** A server keeps more than this waiting for a connection before it stops. */
+    private static final int QUEUE_BYTES = 1 << 20;
+
     private final FeedClient client;
     private final String server;
     private final FeedClient.Link link;
@@ -56,6 +62,15 @@ public final class Pull implements ChunkSource {
     private int linkSilentTicks;
     private int silentTicks;
     private List<String> ring = List.of();
+    private @Nullable Ground ground;
+    private long framedBytes;
+
+    /** For how many ticks its last echo was out, and how many bytes came meanwhile. */
+    private int echoTicks;
+
+    private long echoBytes;
+
+    private boolean isSounding;
     private boolean hasDelivered;
     private boolean wentSilent;
     private boolean closed;
@@ -92,6 +107,59 @@ public final class Pull implements ChunkSource {
     public Pull among(List<String> servers) {
         ring = servers;
         return this;
+    }
+
+    /** Has it measured how it keeps up. */
+    public Pull on(Ground measure) {
+        ground = measure;
+        measure.reset();
+        return this;
+    }
+
+    public String server() {
+        return server;
+    }
+
+    long position() {
+        return nextPosition;
+    }
+
+    /** Whether most of what it has delivered has been taken. */
+    boolean wantsMore() {
+        return creditBytes + releasedBytes.get() > limitBytes - limitBytes / 4;
+    }
+
+    /** With its share of a frame that is still arriving. */
+    long arrivedBytes() {
+        return framedBytes + (link.session.connection().receivedBytes() - link.framedBytes) / link.pulls.size();
+    }
+
+    /** Sends an echo behind the frames that are on their way, unless one is out. */
+    void sound() {
+        if (!isSounding) {
+            isSounding = true;
+            echoTicks = 0;
+            long before = link.session.connection().receivedBytes();
+            Runnable onAnswer = () -> {
+                isSounding = false;
+                echoBytes = link.session.connection().receivedBytes() - before;
+            };
+            echoBytes = 0;
+            link.session.call(new Echo(), Times.REQUEST_NS, done -> onAnswer.run(), failure -> onAnswer.run());
+        }
+    }
+
+    /** Whether its last echo has been out for so many ticks, or came behind as much as the server will send ahead. */
+    boolean isQueued(int ticks) {
+        return echoTicks >= ticks || echoBytes >= Math.min(QUEUE_BYTES, limitBytes / 2);
+    }
+
+    /** Closes it. Frames that are still queued for it would hold up the server's other readers, so the connection goes too if it can. */
+    public void abandon() {
+        close();
+        if (link.pulls.isEmpty() && ground != null && ground.isBehind()) {
+            link.session.close();
+        }
     }
 
     /** Whether it has failed for its server's silence. */
@@ -136,6 +204,10 @@ public final class Pull implements ChunkSource {
         ReadChunk chunk = decoder.decode(header, items, client.loop().isLent());
         chunk.markPulled();
         hasDelivered |= chunk.batches() > 0;
+        framedBytes += chunk.bytes();
+        if (ground != null) {
+            ground.count(chunk);
+        }
         creditBytes -= cost;
         nextPosition = header.end();
         if (nextPosition == to) {
@@ -178,6 +250,10 @@ public final class Pull implements ChunkSource {
         if (hasDelivered) {
             hasDelivered = false;
             client.watch(server, ring);
+        }
+        echoTicks += isSounding ? 1 : 0;
+        if (ground != null && !closed) {
+            ground.tick(this);
         }
         if (closed) {
             return;

@@ -70,6 +70,12 @@ final class SlowRelays {
         delays.onPulse(server, lateNs);
     }
 
+    void pardon(String server) {
+        health.remove(server);
+        suspects.remove(server);
+        awaited.remove(server);
+    }
+
     void close() {
         ring = List.of();
         sessions.close();

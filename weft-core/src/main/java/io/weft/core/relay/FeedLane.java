@@ -219,9 +219,13 @@ final class FeedLane {
 
         void pump() {
             Peer peer = peer(session);
+            if (creditBytes <= 0) {
+                // A frame with no messages may have spent the last of it while this pull waited for room.
+                releaseRoom();
+                return;
+            }
             if (demanding
                     || settling != null
-                    || creditBytes <= 0
                     || !room.isGranted()
                     || !isOpen()
                     || peer.blocked.contains(this)) {

@@ -91,14 +91,25 @@ record FeedServers(ClusterView view, int copies) {
                 : List.of();
     }
 
-    /** The relay from which a node should pull a position's block. With none, it reads from the brokers. */
+    /**
+     * The relay from which a node should pull a position's block. With none, it reads from the brokers.
+     *
+     * <p>One that has found its parent full reads from the brokers if it is near the top, since all below it would wait while it tried one
+     * relay after another. That gives each broker about one more reader. The others go to the nearest above them, so that no two choose the same.
+     */
     @Nullable
-    String upstream(Member self, long position, Predicate<String> usable) {
+    String upstream(Member self, long position, Predicate<String> usable, Predicate<String> hasRoom) {
         List<String> above = Ranking.of(blockOf(position), peers(self)).stream()
                 .takeWhile(relay -> !relay.equals(self.address()))
                 .filter(usable)
                 .toList();
-        return above.isEmpty() ? null : above.get((above.size() - 1) / FAN_OUT);
+        String parent = above.isEmpty() ? null : above.get((above.size() - 1) / FAN_OUT);
+        if (parent == null || hasRoom.test(parent)) {
+            return parent;
+        }
+        return above.size() <= FAN_OUT + brokers().size()
+                ? null
+                : above.stream().filter(hasRoom).reduce((higher, lower) -> lower).orElse(null);
     }
 
     /** Those that filtered readers with no zone keep to in a large cluster. */

@@ -2,7 +2,11 @@ package io.weft.core.relay;
 
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
+import io.weft.client.read.Ground;
 import io.weft.client.read.Pull;
+import io.weft.protocol.feed.FeedMessages.Hold;
+import io.weft.protocol.feed.FeedMessages.Standing;
+import io.weft.protocol.time.Times;
 import io.weft.client.read.ReadChunk;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
@@ -28,6 +32,7 @@ final class Gathering implements ChunkSource.Listener {
 
     private final Head head;
     private final Sources sources;
+    private final Ground ground;
     private final long began;
     private final ArrayDeque<ReadChunk> fetched = new ArrayDeque<>();
     private final List<Demand> waiting = new ArrayList<>();
@@ -53,6 +58,7 @@ final class Gathering implements ChunkSource.Listener {
     Gathering(Head head, Sources sources, Stripe stripe, long from, long limit) {
         this.head = head;
         this.sources = sources;
+        this.ground = sources.wholeLog().sibling(this::leaveIfHeld);
         this.stripe = stripe;
         this.began = from;
         this.position = from;
@@ -137,6 +143,9 @@ final class Gathering implements ChunkSource.Listener {
     @Override
     public void onChunk(ReadChunk chunk) {
         boolean fits = sources.count(chunk, source instanceof Pull);
+        if (stripe.filter.isAll() && !(source instanceof Pull)) {
+            ground.count(chunk);
+        }
         fetched.add(chunk);
         fetchedBytes += chunk.bytes();
         fetchedPosition = chunk.endPosition();
@@ -236,6 +245,22 @@ final class Gathering implements ChunkSource.Listener {
         }
     }
 
+    /**
+     * A relay that loses ground leaves its parent. It bears a little more than readers do, since they have more servers to choose from, and
+     * their leaving may be enough. A replay that the brokers pace would be no quicker elsewhere.
+     */
+    private void leaveIfHeld() {
+        Standing standing = ground.standing();
+        if (source instanceof Pull pull
+                && standing != null
+                && ground.lostNs() > Times.SLOW_TICK_NS / 2
+                && (standing.hold() == Hold.LINK || ground.hasKeptUp())) {
+            sources.passOver(pull.server());
+            pull.abandon();
+            openSource(false);
+        }
+    }
+
     private boolean isFetching() {
         return source instanceof Assembler assembler && assembler.isFetching();
     }
@@ -288,7 +313,7 @@ final class Gathering implements ChunkSource.Listener {
     private void openSource(boolean direct) {
         isReplay = sources.isOld(fetchedPosition);
         sourceEnd = Math.min(limit, sources.endOfRange(stripe.filter, fetchedPosition));
-        source = sources.open(stripe.filter, fetchedPosition, sourceEnd, head.bufferBytes(), direct, this);
+        source = sources.open(stripe.filter, fetchedPosition, sourceEnd, head.bufferBytes(), direct, ground, this);
     }
 
     private void closeSource() {

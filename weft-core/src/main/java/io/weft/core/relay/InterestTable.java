@@ -1,11 +1,13 @@
 package io.weft.core.relay;
 
-import io.weft.core.relay.HeadPlaces.Place;
-import io.weft.core.relay.HeadPlaces.Wish;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import io.weft.protocol.feed.FeedMessages.Hold;
+import io.weft.protocol.feed.FeedMessages.Redirect;
+import io.weft.protocol.feed.FeedMessages.Standing;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.feed.Slots;
@@ -18,10 +20,11 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Through a head a message crosses one more link. That pays only if several readers want it. A topic's readers meet at the first
  * server in rank. If they are too much for one, the topic is cut into ranges of slots, which go to the next servers in rank.
- * {@link HeadPlaces} sends those that find no room further down. Readers of the whole log are spread evenly over relays.
+ * {@link HeadPlaces} moves those that find no room.
  */
 final class InterestTable {
     /** Messages count as shared once this many slots of their topic are wanted, by all readers together. */
@@ -48,13 +51,12 @@ final class InterestTable {
     private static final int PUSHED_READERS = 8;
 
     /** A reader that takes so much gets large frames from the brokers too, and a few of them fill a head's link. */
-    private static final long HEAVY_BYTES_PER_S = HeadPlaces.SERVER_BYTES_PER_S / 4;
-
-    /** What a reader counts for besides its bytes, since each gets its own frames. */
-    private static final long READER_BYTES_PER_S = 8 << 20;
+    private static final long HEAVY_BYTES_PER_S = HeadPlaces.HEAD_WEIGHT / 4;
 
     /** A quieter stripe advances by heartbeats, so its delays say nothing of its head. */
     private static final long TIMED_BATCHES_PER_S = 20;
+
+    private static final int REDIRECTS_RELEASE = 7;
 
     private static final long MOST_REPORTED = 1L << 40;
 
@@ -74,14 +76,35 @@ final class InterestTable {
     private final Map<String, Integer> stripesByKind = new HashMap<>();
     private final HeadPlaces places;
 
-    private final Map<String, Long> wholeReadersByServer = new HashMap<>();
+    private int wholeReaders;
 
-    /** A reader of the whole log at relays needs no {@code place}. */
-    private record Entry(
-            Interest interest,
-            boolean subscribed,
-            String server,
-            @Nullable Place place) {}
+    /** The readers of a crowd have these in common. */
+    private record Wish(String zone, String kind, Slots slots) {}
+
+    /** It has no {@code place} while its ring is empty. */
+    private record Entry(Interest interest, boolean subscribed, @Nullable Place place) {}
+
+    /** {@code wish} is null for a reader of the whole log at relays, each of which has that from another. */
+    private final class Place extends Seating.Seat {
+        final Session session;
+        final int reader;
+        final @Nullable Wish wish;
+        boolean hearsRedirects;
+
+        Place(Session session, int reader, @Nullable Wish wish, HeadPlaces.Choice choice) {
+            super(choice);
+            this.session = session;
+            this.reader = reader;
+            this.wish = wish;
+        }
+
+        @Override
+        void onNewAdvice() {
+            if (hearsRedirects) {
+                session.tell(new Redirect(reader, server().name, places.isTight(this)));
+            }
+        }
+    }
 
     /** {@code plans} gives the plan for a rack. */
     InterestTable(MemoryShare memory, Function<String, ReadPlan> plans, LongSupplier clockNs) {
@@ -100,65 +123,96 @@ final class InterestTable {
     }
 
     private void onInterest(Interest interest, Reply<Advice> reply) {
+        Standing standing = standingOf(interest);
         MalformedException.require(
-                Math.min(interest.bytesPerS(), interest.batchesPerS()) >= 0
-                        && Math.max(interest.bytesPerS(), interest.batchesPerS()) < MOST_REPORTED,
+                LongStream.of(
+                                interest.bytesPerS(),
+                                interest.batchesPerS(),
+                                standing == null ? 0 : standing.gotBytesPerS(),
+                                standing == null ? 0 : standing.neededBytesPerS())
+                        .allMatch(rate -> rate >= 0 && rate < MOST_REPORTED),
                 "rates out of range");
-        Principal reader = reply.session().connection().principal();
-        Entry last = entries(reply.session()).get(interest.reader());
-        if (last != null
-                && last.place != null
-                && interest.delayNs() > 0
-                && interest.batchesPerS() >= TIMED_BATCHES_PER_S) {
-            places.onDelay(last.place, interest.delayNs());
-        }
-        boolean wasSubscribed = drop(reply.session(), interest.reader());
+        Session session = reply.session();
+        Principal reader = session.connection().principal();
+        Entry last = forget(session, interest.reader());
+        boolean wasSubscribed = last != null && last.subscribed;
         Failure denial = interest.filter().denialFor(reader);
         if (denial != null) {
+            release(last);
             reply.fail(denial);
         } else if (!memory.tryTake(memoryBytes(interest))) {
+            release(last);
             memory.noteShortage();
-            reply.send(new Advice(false, wasSubscribed, interest.server(), false));
+            reply.send(new Advice(false, wasSubscribed, interest.server(), false, false));
         } else {
             count(interest, 1);
             ReadPlan plan = plans.apply(interest.rack());
-            Entry entry = interest.filter().isAll() && plan.relayed()
-                    ? spread(interest, plan)
-                    : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
-            boolean alone = interest.filter().isAll() && wholeReadersByServer.isEmpty() && plan.relayed();
-            countAtServer(entry, 1);
-            entries(reply.session()).put(interest.reader(), entry);
-            reply.send(new Advice(false, entry.subscribed, entry.server, alone));
+            boolean isSingle = interest.filter().isAll() && plan.relayed();
+            boolean subscribed = !isSingle
+                    && (!reader.mayAll(Principal.Right.READ)
+                            || (interest.maySubscribe() && pays(interest, plan, wasSubscribed ? 1.5 : 1)));
+            Place place = place(session, interest, plan, last, subscribed || isSingle || interest.standing() != null);
+            entries(session).put(interest.reader(), new Entry(interest, subscribed, place));
+            String server = place == null ? "" : place.server().name;
+            boolean firm = place != null && places.isTight(place);
+            reply.send(new Advice(false, subscribed, server, isSingle && wholeReaders == 1 && !firm, firm));
         }
     }
 
-    private Entry spread(Interest interest, ReadPlan plan) {
-        String server = plan.ring().stream()
-                .min(Comparator.comparingLong((String each) -> get(wholeReadersByServer, each))
-                        .thenComparing(each -> !each.equals(interest.server())))
-                .orElse("");
-        return new Entry(interest, false, server, null);
-    }
-
-    /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
-    private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
-        // A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
-        long load = READER_BYTES_PER_S
-                + (limited ? Math.min(interest.bytesPerS(), HEAVY_BYTES_PER_S) : interest.bytesPerS());
-        boolean subscribed = limited || (interest.maySubscribe() && pays(interest, plan, leeway));
-        if (plan.ring().isEmpty()) {
-            return new Entry(interest, subscribed, "", null);
+    private @Nullable Place place(
+            Session session, Interest interest, ReadPlan plan, @Nullable Entry last, boolean subscribes) {
+        List<String> ring = plan.ring();
+        if (ring.isEmpty()) {
+            release(last);
+            return null;
         }
         Filter filter = interest.filter();
-        Wish wish = new Wish(plan.ring(), plan.relayed(), kindOf(filter), filter.slots());
-        Place place = places.take(wish, heads(filter, plan.ring()), interest.server(), subscribed ? load : 0);
-        return new Entry(interest, subscribed, place.server(), place);
+        Wish wish = filter.isAll() && plan.relayed() ? null : new Wish(plan.zone().isEmpty() ? "" : interest.rack(), kindOf(filter), filter.slots());
+        HeadPlaces.Choice choice = new HeadPlaces.Choice(
+                wish == null ? ring : heads(filter, ring),
+                () -> plans.apply("").ring().stream()
+                        .filter(server -> !ring.contains(server))
+                        .toList(),
+                plan.relayed());
+        Place known = last == null ? null : last.place;
+        // One that begins to subscribe has no claim to the server that it was named while it weighed nothing.
+        boolean stays = known != null && Objects.equals(known.wish, wish) && (known.weight > 0 || interest.standing() != null);
+        Place place = known != null && stays ? known : new Place(session, interest.reader(), wish, choice);
+        Standing standing = standingOf(interest);
+        long need = standing == null || standing.neededBytesPerS() == 0
+                ? (standing == null && place.need == 0 ? interest.bytesPerS() : place.need)
+                : standing.neededBytesPerS();
+        place.choice = choice;
+        place.hearsRedirects = session.connection().peerRelease() >= REDIRECTS_RELEASE;
+        boolean shuns = interest.delayNs() == Long.MAX_VALUE;
+        if (stays && shuns && standing != null) {
+            places.follow(place, standing);
+        }
+        place.update(need, subscribes, standing, shuns ? interest.server() : "");
+        if (stays) {
+            places.review(place);
+        } else {
+            release(last);
+            boolean isServed = interest.standing() != null || (known != null && known.weight > 0);
+            places.admit(place, wish, interest.server(), isServed);
+        }
+        return place;
+    }
+
+    /** A reader of release 6 tells only how long it has waited for the log's end. */
+    private static @Nullable Standing standingOf(Interest interest) {
+        if (interest.standing() != null || interest.delayNs() == 0 || interest.delayNs() == Long.MAX_VALUE) {
+            return interest.standing();
+        }
+        boolean isHeld = interest.delayNs() > Times.SLOW_TICK_NS && interest.batchesPerS() >= TIMED_BATCHES_PER_S;
+        long rate = interest.bytesPerS();
+        return new Standing(interest.server(), rate, rate, isHeld, isHeld ? Hold.LINK : Hold.NONE);
     }
 
     /** The servers for the stripe that has most of a filter's slots, the best first. */
     private List<String> heads(Filter filter, List<String> ring) {
         String kind = kindOf(filter);
-        long load = get(bytesByKind, kind) + READER_BYTES_PER_S * get(readersByKind, kind);
+        long load = get(bytesByKind, kind) + Seating.READER_WEIGHT * get(readersByKind, kind);
         int stripes = places.parts(load, ring, stripesByKind.getOrDefault(kind, 1));
         stripesByKind.put(kind, stripes);
         double middle = filter.slots().stream().average().orElse(0);
@@ -202,26 +256,27 @@ final class InterestTable {
         return filter.topics().size() == 1 ? filter.firstTopic() : ALL;
     }
 
-    /** Returns whether the reader had been advised to subscribe. */
-    private boolean drop(Session session, int reader) {
-        Entry entry = entries(session).remove(reader);
-        if (entry == null) {
-            return false;
-        }
-        count(entry.interest, -1);
-        countAtServer(entry, -1);
-        if (entry.place != null) {
-            places.giveBack(entry.place);
-        }
-        if (!readersByKind.containsKey(kindOf(entry.interest.filter()))) {
-            stripesByKind.remove(kindOf(entry.interest.filter()));
-        }
-        memory.giveBack(memoryBytes(entry.interest));
-        return entry.subscribed;
+    private void drop(Session session, int reader) {
+        release(forget(session, reader));
     }
 
-    private void countAtServer(Entry entry, int sign) {
-        add(wholeReadersByServer, entry.server, entry.interest.filter().isAll() ? sign : 0);
+    /** Takes a reader's last report out of the sums. It keeps its place until that is released. */
+    private @Nullable Entry forget(Session session, int reader) {
+        Entry entry = entries(session).remove(reader);
+        if (entry != null) {
+            count(entry.interest, -1);
+            if (!readersByKind.containsKey(kindOf(entry.interest.filter()))) {
+                stripesByKind.remove(kindOf(entry.interest.filter()));
+            }
+            memory.giveBack(memoryBytes(entry.interest));
+        }
+        return entry;
+    }
+
+    private void release(@Nullable Entry entry) {
+        if (entry != null && entry.place != null) {
+            places.release(entry.place);
+        }
     }
 
     private void count(Interest interest, int sign) {
@@ -229,6 +284,7 @@ final class InterestTable {
         for (String topic : filter.topics().isEmpty() ? List.of(kindOf(filter)) : filter.topics()) {
             add(slotsByTopic, topic, (long) sign * filter.slots().size());
         }
+        wholeReaders += filter.isAll() ? sign : 0;
         add(readersByKind, kindOf(filter), sign);
         add(bytesByKind, kindOf(filter), sign * interest.bytesPerS());
         add(batchesByKind, kindOf(filter), sign * interest.batchesPerS());
@@ -239,8 +295,9 @@ final class InterestTable {
     }
 
     private static long memoryBytes(Interest interest) {
-        return 2 * interest.filter().memoryBytes()
-                + 2L * (interest.server().length() + interest.rack().length());
+        Standing standing = interest.standing();
+        int names = interest.server().length() + interest.rack().length() + (standing == null ? 0 : standing.server().length());
+        return 2 * interest.filter().memoryBytes() + 2L * names;
     }
 
     private static long get(Map<String, Long> sums, String key) {

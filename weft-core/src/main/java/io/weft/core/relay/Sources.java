@@ -25,6 +25,11 @@ import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.LongConsumer;
+import io.weft.client.read.Ground;
+import io.weft.protocol.index.IndexMessages.AskBounds;
 import java.util.stream.Stream;
 
 /** Where a head gets its messages: from the brokers, or the whole log from a relay above it. It lives on the head's loop. */
@@ -43,6 +48,8 @@ final class Sources {
     private final List<ReadContext> forRecent = new ArrayList<>();
 
     private final List<ReadContext> forOld = new ArrayList<>();
+    private final Map<String, Long> fullUntilNs = new HashMap<>();
+    private final Ground wholeLog = new Ground(this::askEnd, () -> {});
     private long recentPosition;
     private long nextQuestionNs;
 
@@ -79,13 +86,13 @@ final class Sources {
 
     /** {@code direct} rules out relays. None is asked for what a recovery may have given up, since it may not have heard of that yet. */
     ChunkSource open(
-            Filter filter, long from, long to, int bufferBytes, boolean direct, ChunkSource.Listener listener) {
+            Filter filter, long from, long to, int bufferBytes, boolean direct, Ground ground, ChunkSource.Listener listener) {
         FeedServers servers = servers();
         ReadContext own = forRecent.get(0);
         String relay =
                 direct || !filter.isAll() || from < GivenUp.of(cluster.view()).endPosition()
                         ? null
-                        : servers.upstream(cluster.self(), from, own.feeds()::isUsable);
+                        : servers.upstream(cluster.self(), from, own.feeds()::isUsable, this::hasRoom);
         if (relay == null) {
             List<ReadContext> workers = isOld(from) ? forOld : forRecent;
             List<String> zone = servers.zone(cluster.self().rack());
@@ -94,7 +101,26 @@ final class Sources {
         }
         Endpoint endpoint = new Endpoint(relay, Service.FEED, cluster.self().id());
         return new Pull(own.feeds(), endpoint, from, to, filter, Principal.UNKNOWN_SCOPE, bufferBytes, listener)
-                .among(servers.peers(cluster.self()));
+                .among(fullUntilNs.isEmpty() ? servers.peers(cluster.self()) : List.of())
+                .on(ground);
+    }
+
+    Ground wholeLog() {
+        return wholeLog;
+    }
+
+    private void askEnd(LongConsumer onEnd) {
+        forRecent.get(0).index().ask(new AskBounds(), Times.CALL_NS, bounds -> onEnd.accept(bounds.end()), failure -> {});
+    }
+
+    /** This node has lost ground below a relay. */
+    void passOver(String relay) {
+        fullUntilNs.put(relay, cluster.loop().nowNs() + Times.FORGET_NS);
+    }
+
+    private boolean hasRoom(String relay) {
+        fullUntilNs.values().removeIf(untilNs -> untilNs - cluster.loop().nowNs() <= 0);
+        return !fullUntilNs.containsKey(relay);
     }
 
     /** A pull cannot know a batch's size beforehand, so its chunks draw on the memory once they are here. Returns whether this one fits. */

@@ -27,7 +27,7 @@ class FeedServersTest {
                 2);
 
         assertThat(relays.values())
-                .filteredOn(relay -> servers.upstream(relay, 0, other -> true) == null)
+                .filteredOn(relay -> servers.upstream(relay, 0, other -> true, other -> true) == null)
                 .hasSize(1);
     }
 }

@@ -4,8 +4,10 @@ import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What readers and feed servers say to each other, besides {@link Chunks}. Every broker and relay is a feed server. */
 public final class FeedMessages {
@@ -79,8 +81,9 @@ public final class FeedMessages {
      * @param reader names the reader within its session
      * @param maySubscribe whether it would, if it has the choice
      * @param server where it would subscribe
-     * @param delayNs how long it waited there for the log's end, when it last looked that up. Zero if it cannot tell, and the greatest value if it keeps away
+     * @param delayNs how far that server has held it back, or the greatest value if it keeps away from it
      * @param rack as in {@link PlanSelectedRead}
+     * @param standing null unless it subscribes, and from release 6
      */
     @Tag(0x91D0A6C3)
     public record Interest(
@@ -91,19 +94,50 @@ public final class FeedMessages {
             long bytesPerS,
             long batchesPerS,
             @Added String rack,
-            @Added long delayNs)
+            @Added long delayNs,
+            @Added @Nullable Standing standing)
             implements Request<Advice> {}
+
+    /**
+     * How a subscriber has fared in the last half second.
+     *
+     * @param server where it is
+     * @param neededBytesPerS what would keep it level with the log
+     * @param behind whether it wanted more, and the log had more
+     */
+    @Sized
+    public record Standing(String server, long gotBytesPerS, long neededBytesPerS, boolean behind, Hold hold) {
+        /** One that is behind should get so many times what it needs. */
+        public static final double CATCH_UP = 1.25;
+    }
+
+    /** What keeps a subscriber from catching up. */
+    public enum Hold {
+        NONE,
+
+        /** Its frames queue on their way from the server. */
+        LINK,
+
+        /** The server does not have them in time. */
+        SERVER
+    }
 
     /**
      * @param shared always false, since it would send a filtered reader of release 0.3 to the cache of the whole log
      * @param server where to subscribe, or empty for the first in rank
      * @param alone no other reader wants the whole log, so it should go to whichever relay takes its block from the brokers
+     * @param firm it should not leave that server for late echoes, since the others may have no room
      */
     public record Advice(
             boolean shared,
             boolean subscribe,
             @Added String server,
-            @Added boolean alone) {}
+            @Added boolean alone,
+            @Added boolean firm) {}
+
+    /** Changes the {@link Advice} of a reader that has sent a {@link Standing}, without waiting for its next report. */
+    @Tag(0x6A3D18C5)
+    public record Redirect(int reader, String server, boolean firm) {}
 
     /**
      * A crowded server puts these before some of its frames, while it runs on time. As long as they also come on time, a reader of

@@ -101,7 +101,8 @@ final class StandIns implements Function<Frame, Verdict> {
                         small.batchesPerS() * BATCH_BYTES,
                         small.batchesPerS(),
                         small.rack(),
-                        small.delayNs()));
+                        small.delayNs(),
+ small.standing()));
     }
 
     /** How many a frame's body stands for. */
