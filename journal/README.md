@@ -150,6 +150,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [How does a reader put the order back together quickly?](reading-the-log.md) | It fetches ranges from the brokers, which push the tail ahead of its order, and it leaves slow sources |
 | [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with subscriptions or relays where many clients want the same bytes |
+| [Where does a reader go that loses ground?](losing-ground.md) | To a server that has room, by what the readers of full ones got. One adviser moves the excess |
 | [Which ways to read are worth keeping?](ways-to-read.md) | Direct reads and subscriptions. A frame costs far more than its bytes, so subscribers take turns |
 | [What do 300 groups cost a cluster?](what-readers-cost.md) | Packets and wake-ups. Filtered readers share index servers and their scans, and pushes wait for company |
 | [Why did thirty late groups stop all the others?](catching-up.md) | Replays get their own connections and half of the disk loops, and short reads bring in their neighbours |

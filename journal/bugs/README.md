@@ -19,9 +19,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
 | [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
 | [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
-| [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |
-| [read-readers-never-leave-full-relays](read-readers-never-leave-full-relays.md) | Readers never leave a relay whose link is full, and fall out of retention |
-| [read-top-relay-overloads-on-equal-links](read-top-relay-overloads-on-equal-links.md) | On equal links with room in all, the top relay is overloaded and readers fall out of retention |
+| [members-settle-slowly-across-zones](members-settle-slowly-across-zones.md) | Members whose zone has too little room take 20 s to settle in others |
 | [use-retrying-workers-repeat-jobs-when-one-joins](use-retrying-workers-repeat-jobs-when-one-joins.md) | `RetryingWorker` repeats hundreds of jobs, out of their keys' order, when a worker joins |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | If the disks of most voters are full but the leader's is not, new topics can outgrow the room that is kept for the root's log, and stop the root |
 | [fixes-txn-streams-restart-waits-for-its-own-transaction](fixes-txn-streams-restart-waits-for-its-own-transaction.md) | After a crash between its offsets and its commit, a restarted kafkajs program waits until its old transaction times out |
@@ -88,6 +86,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [large-files-stall-publishers](large-files-stall-publishers.md) | With large files, a publisher seemed to stall for seconds while no sync did |
+| [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |
+| [read-readers-never-leave-full-relays](read-readers-never-leave-full-relays.md) | Readers never leave a relay whose link is full, and fall out of retention |
+| [read-top-relay-overloads-on-equal-links](read-top-relay-overloads-on-equal-links.md) | On equal links with room in all, the top relay is overloaded and readers fall out of retention |
+| [pull-keeps-room-without-credit](pull-keeps-room-without-credit.md) | A pull with no credit could keep the room for a large frame |
 | [thin-member-hands-out-messages-after-their-commit](thin-member-hands-out-messages-after-their-commit.md) | A member whose node was silent handed out messages that others had taken over |
 | [thin-member-that-drops-lost-work-never-rejoins](thin-member-that-drops-lost-work-never-rejoins.md) | An evicted member that drops its lost work never joins again |
 | [thin-one-hung-node-fails-new-readers](thin-one-hung-node-fails-new-readers.md) | With one node hung, new readers that begin there wait a minute and fail |

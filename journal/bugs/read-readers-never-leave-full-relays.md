@@ -1,6 +1,6 @@
 # Readers never leave a relay whose link is full, and fall out of retention
 
-**Open.** Found by an independent test of readers on shaped links.
+**Fixed.** Found by an independent test of readers on shaped links.
 
 **How it shows.** About half the readers lost half a second each second, until they got `TrimmedException`. This stages [what was seen at full size](readers-stay-behind-on-uneven-relays.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** `FeedSubscriber` leaves for losing ground only if no frame was ever still arriving at a tick, and follows advice only after three calm seconds. A full link allows neither. `SlowRelays` condemns only a relay that is slow alone, so three excuse each other.
 
-**Fix to try.** Move whoever loses ground to a server with measured room. Removing the first two conditions was not enough: a reader passes over one relay a minute, and `InterestTable.spread` ignores delays.
+**Fix.** [Whoever loses ground moves to a server that has room](../losing-ground.md). The gates on calm ticks and the minute's pass-over are gone. That also frees readers that had fled to a broker.
 
-**Test.** None yet.
+**Test.** `UnevenLinksTest`. As real processes, no reader was behind after 10 s.
+
+**Cost.** That page has it.

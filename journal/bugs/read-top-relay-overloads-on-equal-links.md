@@ -1,6 +1,6 @@
 # On equal links with room in all, the top relay is overloaded and readers fall out of retention
 
-**Open.** Found by an independent test of readers on shaped links.
+**Fixed.** Found by an independent test of readers on shaped links.
 
 **How it shows.** One relay's link was full while others sent next to nothing. The relays below it got the log late. Some readers fell 50 s behind, and got `TrimmedException`.
 
@@ -8,6 +8,8 @@
 
 **Cause, from reading the code.** `InterestTable.spread` gives each relay the same number of readers, but the top of the tree also feeds four relays. So it needs 8 MB/s where the others need 4. A relay never leaves a parent for losing ground, and [readers cannot leave](read-readers-never-leave-full-relays.md).
 
-**Fix to try.** Count the relays that one feeds as its load, and move whoever loses ground to a server with measured room.
+**Fix.** [Whoever loses ground moves](../losing-ground.md). The top's capacity for readers is measured beside what it feeds, and a relay leaves a parent that holds it back.
 
-**Test.** None yet.
+**Test.** `UnevenLinksTest`, with equal links.
+
+**Cost.** The relays that leave read the log from the brokers, until the end of their block of positions.

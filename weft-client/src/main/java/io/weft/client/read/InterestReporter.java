@@ -61,7 +61,7 @@ final class InterestReporter {
 
     void onRedirect(Redirect redirect) {
         if (advice != null) {
-            advice = new Advice(false, advice.subscribe(), redirect.server(), false, redirect.firm());
+            advice = new Advice(false, advice.subscribe(), redirect.server(), false, redirect.firm(), advice.crowded());
             onAdvice.run();
         }
     }

@@ -53,7 +53,10 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** Where the log ended when it was last advised to subscribe. It is at the tail if it gets there before the next advice. */
     private long tailPosition = NOWHERE;
 
-    private boolean hasReplanned;
+    /** How many positions it was behind then, and whether that was more than the time before. */
+    private long lag = NOWHERE;
+
+    private boolean isLosing;
     private boolean shuns;
     private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
@@ -172,7 +175,6 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void follow(ReadPlan latest) {
         planning = false;
-        hasReplanned = plan != null;
         plan = latest;
         home.workers().forEach(worker -> worker.setZone(latest.zone()));
         report();
@@ -204,6 +206,8 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         if (!closed && path != Path.SUBSCRIBED && advice != null && advice.subscribe()) {
             askEnd(end -> {
                 tailPosition = end;
+                isLosing = end - nextPosition > lag;
+                lag = end - nextPosition;
                 choose();
             });
         }
@@ -227,9 +231,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         if (!latest.mayFetch() || (relayed && (wish.filter.isAll() || wish.relays == RelayUse.ALWAYS))) {
             return Path.SUBSCRIBED;
         }
-        boolean advised = advice != null && advice.subscribe();
-        // Late readers share what a relay gathers, unless they are soon done. A broker as their head would only add a crossing.
-        return advised && ((relayed && hasReplanned) || path == Path.SUBSCRIBED || sharesKeys() || nextPosition >= tailPosition)
+        if (advice == null || !advice.subscribe()) {
+            return Path.DIRECT;
+        }
+        // Late readers share what a relay gathers. A broker as their head would only add a crossing of the same links.
+        boolean needsRelay = relayed && (advice.crowded() || isLosing);
+        return needsRelay || path == Path.SUBSCRIBED || sharesKeys() || nextPosition >= tailPosition
                 ? Path.SUBSCRIBED
                 : Path.DIRECT;
     }

@@ -143,7 +143,7 @@ final class InterestTable {
         } else if (!memory.tryTake(memoryBytes(interest))) {
             release(last);
             memory.noteShortage();
-            reply.send(new Advice(false, wasSubscribed, interest.server(), false, false));
+            reply.send(new Advice(false, wasSubscribed, interest.server(), false, false, false));
         } else {
             count(interest, 1);
             ReadPlan plan = plans.apply(interest.rack());
@@ -155,7 +155,8 @@ final class InterestTable {
             entries(session).put(interest.reader(), new Entry(interest, subscribed, place));
             String server = place == null ? "" : place.server().name;
             boolean firm = place != null && places.isTight(place);
-            reply.send(new Advice(false, subscribed, server, isSingle && wholeReaders == 1 && !firm, firm));
+            boolean crowded = plan.relayed() && wantedSlots(interest.filter()) >= CROWDED_SLOTS;
+            reply.send(new Advice(false, subscribed, server, isSingle && wholeReaders == 1 && !firm, firm, crowded));
         }
     }
 

@@ -127,13 +127,15 @@ public final class FeedMessages {
      * @param server where to subscribe, or empty for the first in rank
      * @param alone no other reader wants the whole log, so it should go to whichever relay takes its block from the brokers
      * @param firm it should not leave that server for late echoes, since the others may have no room
+     * @param crowded so many want the same from relays that even a late reader should subscribe
      */
     public record Advice(
             boolean shared,
             boolean subscribe,
             @Added String server,
             @Added boolean alone,
-            @Added boolean firm) {}
+            @Added boolean firm,
+            @Added boolean crowded) {}
 
     /** Changes the {@link Advice} of a reader that has sent a {@link Standing}, without waiting for its next report. */
     @Tag(0x6A3D18C5)
