@@ -88,7 +88,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         // What a pull brings is not counted in a node's memory.
         this.maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
-        this.ground = new Ground(this::askEnd, this::report);
+        this.ground = new Ground(home::askRecentEnd, this::report);
         this.watcher = home.loop().every(Times.SLOW_TICK_NS, this::watch);
         plan();
     }

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import io.weft.protocol.index.IndexMessages.AskBounds;
+import java.util.function.LongConsumer;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +46,7 @@ public final class ReadLoop {
     private static final int MAX_WORKERS = 8;
 
     final Lending lending;
+    private final List<LongConsumer> endAskers = new ArrayList<>();
     private final ClientContext client;
     private final ReadContext context;
     private final List<ReadContext> workers = new ArrayList<>();
@@ -60,6 +63,8 @@ public final class ReadLoop {
     private final TopicIndexClient topicIndex;
     private final ArchiveClient archive;
     private final ArchiveTurns archiveTurns;
+    private long recentEnd = -1;
+    private long recentEndNs;
     private volatile @Nullable ExpansionRoom expansionRoom;
     private volatile boolean sharing = true;
     private volatile String rack = "";
@@ -234,6 +239,24 @@ public final class ReadLoop {
 
     boolean isInNode() {
         return !node.isEmpty();
+    }
+
+    /** Tells where the log ended about a tick ago or later, unless that fails. All readers of the loop share the question. */
+    void askRecentEnd(LongConsumer onEnd) {
+        if (endAskers.isEmpty()) {
+            Consumer<Long> tell = end -> {
+                recentEnd = end;
+                recentEndNs = loop().nowNs();
+                List.copyOf(endAskers).forEach(asker -> asker.accept(end));
+                endAskers.clear();
+            };
+            if (recentEnd >= 0 && loop().nowNs() - recentEndNs < Times.FAST_TICK_NS) {
+                onEnd.accept(recentEnd);
+                return;
+            }
+            askIndex(new AskBounds(), bounds -> tell.accept(bounds.end()), failure -> endAskers.clear());
+        }
+        endAskers.add(onEnd);
     }
 
     FeedClient feeds() {
