@@ -19,6 +19,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
 | [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
 | [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
+| [direct-readers-lag-on-busy-links](direct-readers-lag-on-busy-links.md) | Direct readers on busy links are now and then over 50 ms behind |
 | [members-settle-slowly-across-zones](members-settle-slowly-across-zones.md) | Members whose zone has too little room take 20 s to settle in others |
 | [use-retrying-workers-repeat-jobs-when-one-joins](use-retrying-workers-repeat-jobs-when-one-joins.md) | `RetryingWorker` repeats hundreds of jobs, out of their keys' order, when a worker joins |
 | [record-new-topics-on-full-disks-stop-the-root](record-new-topics-on-full-disks-stop-the-root.md) | If the disks of most voters are full but the leader's is not, new topics can outgrow the room that is kept for the root's log, and stop the root |

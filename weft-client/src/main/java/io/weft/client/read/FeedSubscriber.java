@@ -188,20 +188,23 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
                 open();
             }
         };
-        client.linkTo(endpoint(better)).session.call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), failure -> {
-            // A relay refuses echoes while it loses packets, and so does any whose link is full.
-            if (isFirm && failure.code() == Failure.Code.UNAVAILABLE) {
-                move.run();
-            } else {
-                isAsking = false;
-                client.avoid(better);
-            }
-        });
+        client.linkTo(endpoint(better))
+                .session
+                .call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), failure -> {
+                    // A relay refuses echoes while it loses packets, and so does any whose link is full.
+                    if (isFirm && failure.code() == Failure.Code.UNAVAILABLE) {
+                        move.run();
+                    } else {
+                        isAsking = false;
+                        client.avoid(better);
+                    }
+                });
     }
 
     /** A move wastes what is on its way. That is worth it for one that is held back, or whose place another needs. */
     private boolean mayMove() {
-        return ground.isHeld() || (!isInFrame && (isFirm || !ground.isBehind() || plan.spares().contains(server)));
+        return ground.isHeld()
+                || (!isInFrame && (isFirm || !ground.isBehind() || plan.spares().contains(server)));
     }
 
     private void open() {
@@ -228,7 +231,8 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
 
     /** Advice may name a server of another zone. One that has left the zone's own ring will soon be replaced. */
     private boolean isAdvised() {
-        return plan.ring().contains(advised) || (!advised.isEmpty() && !plan.zone().isEmpty() && !plan.zone().contains(advised));
+        return plan.ring().contains(advised)
+                || (!advised.isEmpty() && !plan.zone().isEmpty() && !plan.zone().contains(advised));
     }
 
     /** Those against which its server's echoes are timed. */

@@ -141,7 +141,10 @@ public final class Ground {
         vainMoves = isBehind || ticks == ROUND ? vainMoves : 0;
         standing = new Standing(pull.server(), got, needed, isBehind, hold);
         long round = ++rounds;
-        if (isBehind || vainMoves > 0 || round <= EASY_ROUNDS || round - askedRound >= (hasMessages ? EASY_ROUNDS : IDLE_ROUNDS)) {
+        if (isBehind
+                || vainMoves > 0
+                || round <= EASY_ROUNDS
+                || round - askedRound >= (hasMessages ? EASY_ROUNDS : IDLE_ROUNDS)) {
             askedRound = round;
             hasMessages = false;
             askEnd.accept(found -> onEnd(round, found));
@@ -155,7 +158,9 @@ public final class Ground {
         boolean isQueued = isBehind && pull.isQueued(ROUND / 2);
         // A replay that gains at all may be as quick as the brokers allow.
         double pace = hasKeptUp ? Standing.CATCH_UP : 1;
-        if (!isBehind || pull.position() >= earlierEnd || pull.position() - starvedPosition >= pace * (end - starvedEnd)) {
+        if (!isBehind
+                || pull.position() >= earlierEnd
+                || pull.position() - starvedPosition >= pace * (end - starvedEnd)) {
             starvedRounds = 0;
         }
         if (starvedRounds++ == 0) {

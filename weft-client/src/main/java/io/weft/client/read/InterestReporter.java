@@ -3,12 +3,12 @@ package io.weft.client.read;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
+import io.weft.protocol.feed.FeedMessages.Redirect;
+import io.weft.protocol.feed.FeedMessages.Standing;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.feed.FeedMessages.Redirect;
-import io.weft.protocol.feed.FeedMessages.Standing;
 import io.weft.protocol.time.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,7 @@ final class InterestReporter {
                 (long) (batches / seconds),
                 rack,
                 delayNs,
- standing);
+                standing);
         reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;

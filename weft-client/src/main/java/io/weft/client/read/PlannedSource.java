@@ -2,6 +2,7 @@ package io.weft.client.read;
 
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import io.weft.protocol.feed.FeedMessages.Standing;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.feed.Slots;
@@ -13,7 +14,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import io.weft.protocol.feed.FeedMessages.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +157,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         }
         boolean shunned = shuns;
         shuns = source instanceof FeedSubscriber subscriber && subscriber.shunsAdvised();
-        if (!planning && (--watchesLeft <= 0 || (shuns && !shunned) || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
+        if (!planning
+                && (--watchesLeft <= 0
+                        || (shuns && !shunned)
+                        || interest.hasSurged()
+                        || stalledTicks() > STALLED_TICKS)) {
             watchesLeft = REPLAN_WATCHES;
             plan();
         }

@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
+import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
@@ -13,13 +14,12 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Listener;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
-import io.weft.protocol.feed.FeedMessages.Echo;
-import io.weft.protocol.time.Times;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A range of positions from one feed server. It takes only frames that begin where the last one ended, and returns

@@ -224,11 +224,7 @@ final class FeedLane {
                 releaseRoom();
                 return;
             }
-            if (demanding
-                    || settling != null
-                    || !room.isGranted()
-                    || !isOpen()
-                    || peer.blocked.contains(this)) {
+            if (demanding || settling != null || !room.isGranted() || !isOpen() || peer.blocked.contains(this)) {
                 return;
             }
             if (!maySend()) {

@@ -109,7 +109,10 @@ record FeedServers(ClusterView view, int copies) {
         }
         return above.size() <= FAN_OUT + brokers().size()
                 ? null
-                : above.stream().filter(hasRoom).reduce((higher, lower) -> lower).orElse(null);
+                : above.stream()
+                        .filter(hasRoom)
+                        .reduce((higher, lower) -> lower)
+                        .orElse(null);
     }
 
     /** Those that filtered readers with no zone keep to in a large cluster. */

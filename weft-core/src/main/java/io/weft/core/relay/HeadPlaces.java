@@ -140,7 +140,9 @@ final class HeadPlaces {
         List<Portion> portions = new ArrayList<>(server.portions.values());
         portions.sort(Comparator.comparingDouble(portion -> portion.pace()));
         for (Portion portion : portions) {
-            if (server.need > goal && portion.need > 0 && (isFull || portion.seats.stream().anyMatch(Seat::isLosing))) {
+            if (server.need > goal
+                    && portion.need > 0
+                    && (isFull || portion.seats.stream().anyMatch(Seat::isLosing))) {
                 shed(portion, goal, isFull, touched);
             }
         }
@@ -188,11 +190,14 @@ final class HeadPlaces {
         Predicate<Server> fits = allowed.and(each -> each != seat.server() && each.hasRoom(need, nowNs));
         Comparator<Server> order = Comparator.comparing((Server each) -> each.capacity.isShunned(nowNs))
                 .thenComparingDouble(each -> each.hasProvenRoom(need) ? each.need - each.capacity.proven() : each.need);
-        double mostSeen = ring(seat).mapToDouble(each -> each.capacity.proven()).max().orElseThrow();
+        double mostSeen =
+                ring(seat).mapToDouble(each -> each.capacity.proven()).max().orElseThrow();
         return ring(seat)
                 .filter(fits.and(each -> each.need + need <= mostSeen))
                 .min(order)
-                .or(() -> Stream.concat(ring(seat), far(seat, mayGoFar)).filter(fits).min(order))
+                .or(() -> Stream.concat(ring(seat), far(seat, mayGoFar))
+                        .filter(fits)
+                        .min(order))
                 .orElse(null);
     }
 
@@ -230,7 +235,10 @@ final class HeadPlaces {
         if (seat.isSingle() || portion.weight > INERTIA * crowdLimit(seat)) {
             Server to = placeFor(seat, from.name);
             boolean gains = isFar || (!isTight && to.weight + 1.5 * seat.weight < from.weight);
-            if (gains && to.hasRoom(seat.need, nowNs) && !to.capacity.isShunned(nowNs) && (!isTight || to.hasProvenRoom(seat.need))) {
+            if (gains
+                    && to.hasRoom(seat.need, nowNs)
+                    && !to.capacity.isShunned(nowNs)
+                    && (!isTight || to.hasProvenRoom(seat.need))) {
                 seating.move(seat, to);
             }
             return;
@@ -255,7 +263,9 @@ final class HeadPlaces {
     /** For a reader that has no claim to any server. {@code current} wins a tie. */
     private Server placeFor(Seat seat, String current) {
         long nowNs = clockNs.getAsLong();
-        List<Server> roomy = ring(seat).filter(each -> each.hasRoom(seat.need, nowNs) && !each.capacity.isShunned(nowNs)).toList();
+        List<Server> roomy = ring(seat)
+                .filter(each -> each.hasRoom(seat.need, nowNs) && !each.capacity.isShunned(nowNs))
+                .toList();
         Comparator<Server> lightest = Comparator.comparingLong((Server each) -> each.weight)
                 .thenComparing(each -> !each.name.equals(current));
         if (roomy.isEmpty()) {

@@ -2,12 +2,11 @@ package io.weft.core.relay;
 
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
+import io.weft.protocol.feed.FeedMessages.Hold;
 import io.weft.protocol.feed.FeedMessages.Interest;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
-import io.weft.protocol.feed.FeedMessages.Hold;
 import io.weft.protocol.feed.FeedMessages.Redirect;
 import io.weft.protocol.feed.FeedMessages.Standing;
-import io.weft.protocol.time.Times;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.feed.Slots;
@@ -16,6 +15,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -24,9 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,8 @@ final class InterestTable {
     private record Wish(String zone, String kind, Slots slots) {}
 
     /** It has no {@code place} while its ring is empty. */
-    private record Entry(Interest interest, boolean subscribed, @Nullable Place place) {}
+    private record Entry(
+            Interest interest, boolean subscribed, @Nullable Place place) {}
 
     /** {@code wish} is null for a reader of the whole log at relays, each of which has that from another. */
     private final class Place extends Seating.Seat {
@@ -168,7 +169,9 @@ final class InterestTable {
             return null;
         }
         Filter filter = interest.filter();
-        Wish wish = filter.isAll() && plan.relayed() ? null : new Wish(plan.zone().isEmpty() ? "" : interest.rack(), kindOf(filter), filter.slots());
+        Wish wish = filter.isAll() && plan.relayed()
+                ? null
+                : new Wish(plan.zone().isEmpty() ? "" : interest.rack(), kindOf(filter), filter.slots());
         HeadPlaces.Choice choice = new HeadPlaces.Choice(
                 wish == null ? ring : heads(filter, ring),
                 () -> plans.apply("").ring().stream()
@@ -177,7 +180,8 @@ final class InterestTable {
                 plan.relayed());
         Place known = last == null ? null : last.place;
         // One that begins to subscribe has no claim to the server that it was named while it weighed nothing.
-        boolean stays = known != null && Objects.equals(known.wish, wish) && (known.weight > 0 || interest.standing() != null);
+        boolean stays =
+                known != null && Objects.equals(known.wish, wish) && (known.weight > 0 || interest.standing() != null);
         Place place = known != null && stays ? known : new Place(session, interest.reader(), wish, choice);
         Standing standing = standingOf(interest);
         long need = standing == null || standing.neededBytesPerS() == 0
@@ -297,7 +301,9 @@ final class InterestTable {
 
     private static long memoryBytes(Interest interest) {
         Standing standing = interest.standing();
-        int names = interest.server().length() + interest.rack().length() + (standing == null ? 0 : standing.server().length());
+        int names = interest.server().length()
+                + interest.rack().length()
+                + (standing == null ? 0 : standing.server().length());
         return 2 * interest.filter().memoryBytes() + 2L * names;
     }
 

@@ -176,7 +176,11 @@ final class Seating {
         /** Whether many of its readers have only just been sent there, and may or may not be using its link. */
         boolean awaitsReports(long nowNs) {
             return nowNs - arrivalNs < 3 * Times.SLOW_TICK_NS
-                    && 4 * seats().filter(seat -> seat.standing == null).mapToLong(seat -> seat.need).sum() > need;
+                    && 4
+                                    * seats().filter(seat -> seat.standing == null)
+                                            .mapToLong(seat -> seat.need)
+                                            .sum()
+                            > need;
         }
 
         boolean isWell(long nowNs) {

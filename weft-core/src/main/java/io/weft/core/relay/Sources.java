@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
+import io.weft.client.read.Ground;
 import io.weft.client.read.Pull;
 import io.weft.client.read.ReadChunk;
 import io.weft.client.read.ReadContext;
@@ -15,6 +16,7 @@ import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Endpoint;
@@ -24,12 +26,10 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.function.LongConsumer;
-import io.weft.client.read.Ground;
-import io.weft.protocol.index.IndexMessages.AskBounds;
 import java.util.stream.Stream;
 
 /** Where a head gets its messages: from the brokers, or the whole log from a relay above it. It lives on the head's loop. */
@@ -86,7 +86,13 @@ final class Sources {
 
     /** {@code direct} rules out relays. None is asked for what a recovery may have given up, since it may not have heard of that yet. */
     ChunkSource open(
-            Filter filter, long from, long to, int bufferBytes, boolean direct, Ground ground, ChunkSource.Listener listener) {
+            Filter filter,
+            long from,
+            long to,
+            int bufferBytes,
+            boolean direct,
+            Ground ground,
+            ChunkSource.Listener listener) {
         FeedServers servers = servers();
         ReadContext own = forRecent.get(0);
         String relay =
@@ -110,7 +116,10 @@ final class Sources {
     }
 
     private void askEnd(LongConsumer onEnd) {
-        forRecent.get(0).index().ask(new AskBounds(), Times.CALL_NS, bounds -> onEnd.accept(bounds.end()), failure -> {});
+        forRecent
+                .get(0)
+                .index()
+                .ask(new AskBounds(), Times.CALL_NS, bounds -> onEnd.accept(bounds.end()), failure -> {});
     }
 
     /** This node has lost ground below a relay. */

@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed servers' links shrink at once, to uneven sizes that together have one and a half times what the readers need. */
 class UnevenLinksTest {
@@ -45,7 +45,8 @@ class UnevenLinksTest {
         "14, brokers, 40, 1 1 8, 1"
     })
     void afterTenSecondsNoReaderIsTwoBehindAndTheMovesEnd(int seed, String kind, int readers, String links, int zones) {
-        int[] sizes = Arrays.stream(links.split(" ")).mapToInt(Integer::parseInt).toArray();
+        int[] sizes =
+                Arrays.stream(links.split(" ")).mapToInt(Integer::parseInt).toArray();
         Scene scene = start(seed, kind.equals("brokers") ? 0 : sizes.length, kind, zones);
         List<App> apps = IntStream.range(0, readers)
                 .mapToObj(i -> scene.rack(zones > 1 ? "zone-" + i / 16 % zones : "")
@@ -67,7 +68,8 @@ class UnevenLinksTest {
         List<Integer> allMoves = new ArrayList<>();
         for (int second = 1; second <= 30; second++) {
             scene.run(1_000);
-            behindMs.add(apps.stream().mapToLong(app -> behindMs(scene, app)).max().orElseThrow());
+            behindMs.add(
+                    apps.stream().mapToLong(app -> behindMs(scene, app)).max().orElseThrow());
             allMoves.add(moves);
             apps.forEach(app -> app.messages.clear());
         }

@@ -102,7 +102,7 @@ final class StandIns implements Function<Frame, Verdict> {
                         small.batchesPerS(),
                         small.rack(),
                         small.delayNs(),
- small.standing()));
+                        small.standing()));
     }
 
     /** How many a frame's body stands for. */
