@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A handshake that has begun goes on before another begins.
  *   <li>Each origin has a line, and the shortest is next, so that a crowd keeps no probe and no lone client out.
- *   <li>A line's newest is first. In a long one the oldest is about to give up, and would do so during its turn.
+ *   <li>A line's newest and oldest take turns. The oldest may be about to give up, but with only the newest a patient one
+ *       could wait for as long as others keep trying.
  *   <li>While nobody is {@linkplain #onAdmitted admitted}, handshakes only lead to refusals, and get a small part of one core.
  * </ul>
  */
@@ -46,6 +47,7 @@ final class HandshakeQueue {
     private static final class Line {
         final TreeMap<Long, Runnable> waiting = new TreeMap<>();
         final Object origin;
+        boolean servedNewest;
 
         Line(Object origin) {
             this.origin = origin;
@@ -136,6 +138,7 @@ final class HandshakeQueue {
             return null;
         }
         Line line = order.first();
-        return remove(new Place(line.origin, line.waiting.lastKey()));
+        line.servedNewest = !line.servedNewest;
+        return remove(new Place(line.origin, line.servedNewest ? line.waiting.lastKey() : line.waiting.firstKey()));
     }
 }

@@ -17,7 +17,7 @@ class HandshakeQueueTest {
     private final BlockingQueue<String> ran = new LinkedBlockingQueue<>();
 
     @Test
-    void whatHasBegunComesFirstThenTheShortestLineAndInEachTheNewest() throws InterruptedException {
+    void whatHasBegunComesFirstThenTheShortestLineAndInEachTheNewestAndTheOldestInTurn() throws InterruptedException {
         CompletableFuture<Void> free = new CompletableFuture<>();
         queue.begin("other", () -> {
             ran.add("running");
@@ -27,12 +27,13 @@ class HandshakeQueueTest {
         queue.begin("crowd", () -> ran.add("oldest"));
         queue.begin("probe", () -> ran.add("probe"));
         HandshakeQueue.Place gone = queue.begin("crowd", () -> ran.add("gone"));
+        queue.begin("crowd", () -> ran.add("middle"));
         queue.begin("crowd", () -> ran.add("newest"));
         queue.goOn(() -> ran.add("begun"));
         assertThat(queue.remove(gone)).isNotNull();
         free.complete(null);
 
-        assertThat(take(4)).containsExactly("begun", "probe", "newest", "oldest");
+        assertThat(take(5)).containsExactly("begun", "probe", "newest", "oldest", "middle");
     }
 
     /** A slow machine only makes it take longer. */
