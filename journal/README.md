@@ -133,6 +133,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What do single messages cost the root, the links and the collector?](single-messages.md) | Half as much once slices are packed. Beyond a rate they bypass the leader, and a small heap keeps pauses short |
 | [How does ordering stay cheap with 48 brokers and single messages?](ordering-rounds.md) | Its rounds slow down as the cluster grows, and index servers fetch slices further ahead |
 | [What do nodes allocate?](allocation.md) | Little, since slices and epochs are encoded once and passed on as bytes |
+| [How does a cluster restart under a crowd of clients?](reconnecting-crowd.md) | Nodes shake hands apart from clients, work for clients that have left is dropped, and sessions are resumed |
 | [How do bytes cross sockets with few copies?](transport.md) | On Netty, with a loop and a frame decoder of our own |
 | [Why did the same build peak at 500,000 one day and a million the next?](size-of-the-files.md) | The test disk halves once the files pass about 5 GB. Every system now gets the same size |
 | [What does one loop for a lane gain?](one-loop-for-a-lane.md) | A fifth of the cores and 7% of the median, which is short of the targets. Rounds in step and less background work gained nothing |

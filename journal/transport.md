@@ -107,6 +107,6 @@ and read those classes decompiled. The native code of epoll and of BoringSSL was
 
 Reading comes before timers, so a loop that was held up sees its peers' heartbeats before it times them out.
 
-One loop accepts sockets, and takes them through TLS and [the handshake](../docs/protocol.md#the-handshake). Only then does a connection move to the loop that serves it, so handshakes do not delay messages.
+One loop accepts sockets, and takes them through TLS, whose work [other threads do](reconnecting-crowd.md), and [the handshake](../docs/protocol.md#the-handshake). Only then does a connection move to the loop that serves it, so handshakes do not delay messages.
 
 The root keeps the users, and each node keeps a copy. A node denies credentials that its copy lacks only after it has asked the root again, so a new token works at once on every node.

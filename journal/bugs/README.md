@@ -8,6 +8,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
+| [restarted-voter-is-slow-on-full-cores](restarted-voter-is-slow-on-full-cores.md) | On processors that others fill, a restarted voter takes 15 to 20 s to vote again |
 | [group-crosses-recoverys-hole-untold](group-crosses-recoverys-hole-untold.md) | A group that stands below a recovery's holes passes them with no error |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
 | [use-dead-reader-of-table-stops-looking-behind](use-dead-reader-of-table-stops-looking-behind.md) | A dead reader of a compacted topic stops looking behind, so no alert fires |
@@ -15,7 +16,6 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [use-stopped-pool-is-blamed-on-a-message](use-stopped-pool-is-blamed-on-a-message.md) | A pool that was stopped in good order is blamed on a message that none of it saw |
 | [fixes-dead-upgrade-leaves-aborted-bytes-for-good](fixes-dead-upgrade-leaves-aborted-bytes-for-good.md) | Until the leader has counted them again, segments that a transaction held during the upgrade to 0.7 count as empty |
 | [limited-readers-download-twice-from-thin-nodes](limited-readers-download-twice-from-thin-nodes.md) | Readers with limited rights download some messages two or three times if the nodes' links are thin |
-| [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
 | [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
 | [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
@@ -86,6 +86,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [large-files-stall-publishers](large-files-stall-publishers.md) | With large files, a publisher seemed to stall for seconds while no sync did |
 | [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |
 | [read-readers-never-leave-full-relays](read-readers-never-leave-full-relays.md) | Readers never leave a relay whose link is full, and fall out of retention |
