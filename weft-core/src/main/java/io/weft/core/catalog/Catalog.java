@@ -98,7 +98,7 @@ public final class Catalog implements RootPart {
         this.commitCopies = new CommitCopies(root, closed, copies, pins);
         this.surplus = new SurplusCopies(root, closed, copies);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
-        this.excess = new ExcessWatch(root, closed, retention, freeSpace);
+        this.excess = new ExcessWatch(root, closed, unclosed, retention, freeSpace);
         this.losses = new Losses(root, closed, unclosed, copies, uncounted);
     }
 

@@ -6,6 +6,8 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,6 +29,7 @@ public final class ExcessWatch {
 
     private final RootState root;
     private final ClosedSegments closed;
+    private final UnclosedSegments unclosed;
     private final Retention retention;
     private final FreeSpace freeSpace;
     private BooleanSupplier isRepairSettled = () -> false;
@@ -34,7 +37,7 @@ public final class ExcessWatch {
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
     /** By broker: the segments that have been open since its limit was set. Their sizes are known only once they close. */
-    private final Map<Integer, List<Long>> foundOpen = new HashMap<>();
+    private final Map<Integer, LongList> foundOpen = new HashMap<>();
 
     private final class Excess {
         final int node;
@@ -86,7 +89,13 @@ public final class ExcessWatch {
         }
     }
 
-    ExcessWatch(RootState root, ClosedSegments closed, Retention retention, FreeSpace freeSpace) {
+    ExcessWatch(
+            RootState root,
+            ClosedSegments closed,
+            UnclosedSegments unclosed,
+            Retention retention,
+            FreeSpace freeSpace) {
+        this.unclosed = unclosed;
         this.root = root;
         this.closed = closed;
         this.retention = retention;
@@ -169,7 +178,7 @@ public final class ExcessWatch {
         boolean isNew = !Objects.equals(limits.put(node, limit), limit);
         long lateBytes = takeClosedBytes(node);
         if (isNew) {
-            foundOpen.put(node, limit == Long.MAX_VALUE ? List.of() : open);
+            foundOpen.put(node, new LongArrayList(limit == Long.MAX_VALUE ? List.of() : open));
         }
         Excess known = excesses.get(node);
         if (bytes <= 0) {
@@ -196,20 +205,16 @@ public final class ExcessWatch {
 
     /** The bytes of a broker's segments that were found open, and have closed since the last call. */
     private long takeClosedBytes(int node) {
-        List<Long> found = foundOpen.getOrDefault(node, List.of());
-        if (found.isEmpty()) {
-            return 0;
+        long bytes = 0;
+        LongList found = foundOpen.getOrDefault(node, LongList.of());
+        for (int i = found.size() - 1; i >= 0; i--) {
+            if (!unclosed.contains(found.getLong(i))) {
+                long segment = found.removeLong(i);
+                IntList holders = closed.holders(segment);
+                bytes += holders != null && holders.contains(node) ? closed.keptBytes(segment) : 0;
+            }
         }
-        foundOpen.put(
-                node,
-                found.stream()
-                        .filter(root.view().unclosedSegments()::containsKey)
-                        .toList());
-        return found.stream()
-                .filter(id -> Objects.requireNonNullElse(closed.holders(id), IntList.of())
-                        .contains(node))
-                .mapToLong(closed::keptBytes)
-                .sum();
+        return bytes;
     }
 
     private void findTakers(TakerSearch search) {

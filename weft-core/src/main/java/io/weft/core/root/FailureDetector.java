@@ -162,13 +162,14 @@ final class FailureDetector {
         judge();
     }
 
-    /** Goes by the answers to the last tick's pings. */
+    /** Goes by the answers to the last tick's pings. A node that answers would join again at once, so its verdict helps only if it moves a role. */
     private void closeCases() {
         remedies.onPinged(member -> member.up() && pinger.hasAnswered(member.incarnation()));
         if (!provenNs.isEmpty()) {
             Set<Member> proven = verdicts(true).keySet();
+            Predicate<Member> goesOn = awaited(proven).and(proven::contains);
             provenNs.keySet().retainAll(up().keySet());
-            provenNs.keySet().removeIf(accused -> pinger.hasAnswered(accused) && !proven.contains(up().get(accused)));
+            provenNs.keySet().removeIf(accused -> pinger.hasAnswered(accused) && !goesOn.test(up().get(accused)));
         }
     }
 

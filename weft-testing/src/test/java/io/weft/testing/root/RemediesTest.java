@@ -73,10 +73,23 @@ class RemediesTest {
         assertThat(timeUntilDown(List.of(plain.get(1)))).isLessThan(ofMillis(2500));
     }
 
+    @Test
+    void norIsOneDeclaredDeadThatOnlyItsWatchersCannotReach() {
+        start(64, 10);
+        int node = plain().get(0);
+        List<Long> before = cluster.incarnations(id -> id == node);
+        cluster.world
+                .network()
+                .partition(List.of(cluster.machine(node)), cluster.machines(id -> id != node && plain().contains(id)));
+        cluster.world.run(ofSeconds(5));
+
+        assertThat(cluster.incarnations(id -> id == node)).isEqualTo(before);
+    }
+
     /** Each report is then stale before the next arrives. */
     @ParameterizedTest
     @ValueSource(ints = {110, 150, 190})
-    void alsoWhenItsWatchersAreFarFromTheLeader(int roundTripMs) {
+    void aDeadOneIsFoundAlthoughItsWatchersAreFarFromTheLeader(int roundTripMs) {
         start(64, 10);
         cluster.world
                 .network()
