@@ -20,4 +20,6 @@ In a session of its own, to which Linux gives a share as a whole, it listened af
 **To try.** Until it listens, a lone node with TLS uses 3.7 to 4.0 s of processor time, and half of that goes to the JVM's second compiler. With that compiler's four thresholds ten times as high, it used 2.3 to 2.7 s. What that does to the main job's first minute was not measured.
 [An archive of classes](../failover-phases.md) saves a third. The first replay's state could be kept for the second. Another order of the jars gained nothing.
 
+A request to be admitted also has only 500 ms, and waits for a commit. In an audit on four full cores, a spare's timed out again and again. Its answer should count when it is late.
+
 **Test.** None, since the simulator loads no classes.

@@ -11,7 +11,7 @@
 
 On two cores that other programs shared, the test's outage with TLS took 33 s before, and failed. It took 23 s after. Those are single runs.
 
-**What is left.** The outage is now mostly cold JVMs. A search still opens connections of its own, `start-without` polls, and a survey that times out drops its handshake.
+**What is left.** The outage is now mostly cold JVMs. A search still opens connections of its own, and `start-without` polls. [Since then](../reconnecting-crowd.md) those connections resume their sessions, a survey that times out keeps its handshake, and a node starts with a second less of processor time. The outage on two cores was not timed again.
 
 **Test.** `DialBackoffTest`, and `StartWithoutCommandTest`, which is unchanged.
 
