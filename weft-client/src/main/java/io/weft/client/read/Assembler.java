@@ -321,6 +321,11 @@ public final class Assembler implements ChunkSource {
     private void deliver() {
         for (Pending head = pending.peek(); head != null && head.isDone(); head = pending.peek()) {
             pending.remove();
+            if (head.slot != null) {
+                // Not sooner, or it would read far ahead at quick replicas while it waits for a slow one.
+                head.slot.onAnswer(head.window.bytes(), loop.nowNs());
+                head.slot.end();
+            }
             stalledTicks = 0;
             if (head.chunk != null) {
                 head.chunk.afterRelease(head::onReleased);
@@ -413,10 +418,6 @@ public final class Assembler implements ChunkSource {
         }
 
         private void finish(@Nullable ReadChunk fetched, @Nullable Failure cause) {
-            if (slot != null) {
-                slot.onAnswer(window.bytes(), loop.nowNs());
-                slot.end();
-            }
             queues = window.wasQueued();
             setLoad(0);
             charge(window.fetchedBytes() + WINDOW_OVERHEAD_BYTES);

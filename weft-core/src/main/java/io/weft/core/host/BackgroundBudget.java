@@ -1,5 +1,6 @@
 package io.weft.core.host;
 
+import io.weft.core.host.PublishDelays.Effort;
 import io.weft.core.host.PublishDelays.Verdict;
 import io.weft.protocol.net.Loop;
 import java.util.Arrays;
@@ -27,17 +28,17 @@ public final class BackgroundBudget {
     private static final long REST_NS = 8 * INTERVAL_NS;
     private static final long CYCLE_NS = 10 * REST_NS;
 
-    /** The few intervals of a rest count so many times, so that what is usual is renewed within seconds. */
-    private static final int REST_WEIGHT = 3;
-
     /** Work comes in steps of about this much of its rate, so that no burst is long enough to hold up an append. */
     private static final long STEP_NS = 4_000_000;
 
     /** What an idle budget saves up, so that a short read does not wait for the rate to grow. */
-    private static final int SAVED_BYTES = 256 << 10;
+    private static final int SAVED_BYTES = 128 << 10;
 
     /** Of the node's part of the log, a standby may always fetch so many times as much. */
     private static final double KEEP_UP_SHARE = 1.05;
+
+    /** As many as a large group of readers has under way. */
+    private static final int FEW_TURNS = 16;
 
     public enum Work {
         REPAIR(1.0 / 3),
@@ -85,8 +86,10 @@ public final class BackgroundBudget {
     private volatile boolean started;
     private volatile long intervalNs;
     private volatile long pressedNs = Long.MIN_VALUE;
+    private volatile long saturatedNs = Long.MIN_VALUE;
     private long paidNs;
-    private long heardNs;
+    private long judgedNs;
+    private long lateNs;
     private long grewNs;
     private long workedNs;
     private long logAheadNs;
@@ -120,13 +123,16 @@ public final class BackgroundBudget {
     /** Messages have been ordered at this time of the root's. Their writers may turn to this node at any moment. */
     public synchronized void onLogGrew(long wallMs, long nowNs) {
         advance(nowNs);
+        // News that comes late has waited in a queue, unless the root's clock has stepped back.
+        long aheadNs = wallMs * 1_000_000 - nowNs;
+        boolean stepped = Math.abs(aheadNs - logAheadNs) > CYCLE_NS;
+        logAheadNs = stepped ? aheadNs : Math.max(aheadNs, logAheadNs - (nowNs - grewNs) / 16);
         grewNs = nowNs;
-        logAheadNs = wallMs * 1_000_000 - nowNs;
     }
 
     /** Whether nothing has been appended here for a while, and the log is not growing elsewhere. */
     public synchronized boolean isQuiet(long nowNs) {
-        return !started || (nowNs - heardNs >= QUIET_NS && nowNs - grewNs >= QUIET_NS);
+        return !started || (!delays.hasHeardSince(nowNs - QUIET_NS) && nowNs - grewNs >= QUIET_NS);
     }
 
     /** Whether a writer here has lacked headroom in the last ten seconds. */
@@ -152,9 +158,12 @@ public final class BackgroundBudget {
         }
     }
 
-    /** A writer makes so many copies. If it lacks headroom, credit holds its delays level, so they do not show what other work takes. */
-    public void onWriter(int copiesMade, boolean pressed, long nowNs) {
+    /** A writer makes so many copies. It is pressed if it lacks headroom. If it is saturated just now, credit holds its delays level, so they do not show what other work takes. */
+    public void onWriter(int copiesMade, boolean pressed, boolean saturated, long nowNs) {
         copies = copiesMade;
+        if (saturated) {
+            saturatedNs = nowNs;
+        }
         if (pressed) {
             pressedNs = nowNs;
         }
@@ -168,9 +177,9 @@ public final class BackgroundBudget {
         if (!started) {
             paidNs = nowNs;
             intervalNs = nowNs;
-            heardNs = nowNs - QUIET_NS;
-            grewNs = heardNs;
-            workedNs = heardNs;
+            lateNs = nowNs - 2 * CYCLE_NS;
+            grewNs = nowNs - QUIET_NS;
+            workedNs = nowNs - CYCLE_NS;
             started = true;
         }
         if (nowNs - paidNs > 0) {
@@ -203,24 +212,28 @@ public final class BackgroundBudget {
         boolean wasQuiet = isQuiet(nowNs);
         workedNs = usedBytesPerS > LEAST_BYTES_PER_S / 2.0 ? nowNs : workedNs;
         boolean rests = restLeftNs() > 0;
-        judge(rests ? cycleNs() - 2 * INTERVAL_NS : isIdle() ? Long.MAX_VALUE : 0, rests ? REST_WEIGHT : 1, nowNs);
+        judge(rests ? cycleNs() - 2 * INTERVAL_NS : 0, nowNs);
         if (wasQuiet) {
             shared.follow(usedBytesPerS);
             scrub.follow(scrubbedBytesPerS);
-        } else if (!rests) {
+        } else if (rests) {
+            shared.onRest();
+        } else {
             shared.steer(verdict, usedBytesPerS, floorBytesPerS, intervals);
             scrub.steer(verdict, scrubbedBytesPerS, account(Work.SCRUB).floorBytesPerS(), intervals);
         }
     }
 
-    /** Between rare appends the last verdict stands, but is not acted on twice. */
-    private void judge(long undisturbedNs, int weight, long nowNs) {
-        Verdict next = delays.judge(undisturbedNs, weight, nowNs);
+    /** Silence may be that of rare appends, or of a link so full that writers avoid it. So soon after a delay, the rate does not grow on it for long. */
+    private void judge(long restedNs, long nowNs) {
+        Effort effort = isIdle() ? Effort.NONE : shared.isNearFloor() ? Effort.LITTLE : Effort.MUCH;
+        Verdict next = delays.judge(effort, restedNs, nowNs);
         if (next != Verdict.NONE) {
-            heardNs = nowNs;
-            verdict = pressedNs > nowNs - 2 * REST_NS ? Verdict.LATE : next;
-        } else if (verdict == Verdict.LATE || verdict == Verdict.FALLING) {
-            verdict = nowNs - heardNs < QUIET_NS ? Verdict.FALLING : Verdict.USUAL;
+            verdict = saturatedNs > nowNs - 2 * REST_NS ? Verdict.LATE : next;
+            lateNs = verdict == Verdict.LATE ? nowNs : lateNs;
+            judgedNs = nowNs;
+        } else if (verdict != Verdict.USUAL || nowNs - judgedNs > REST_NS / 2) {
+            verdict = nowNs - lateNs < 2 * CYCLE_NS ? Verdict.NONE : Verdict.USUAL;
         }
     }
 
@@ -235,9 +248,9 @@ public final class BackgroundBudget {
         return Math.floorMod(logNs - shiftNs, CYCLE_NS);
     }
 
-    /** Where appends are slow it takes longer, since some must begin and end within it. */
+    /** Where appends are slow it takes longer, since some must begin and end within it. So it does while they are far slower than usual. */
     private long wholeRestNs() {
-        return Math.max(REST_NS, Math.min(CYCLE_NS / 4, 3 * delays.longestNs()));
+        return delays.isFarOff() ? CYCLE_NS / 4 : Math.max(REST_NS, Math.min(CYCLE_NS / 4, 3 * delays.longestNs()));
     }
 
     private long restLeftNs() {
@@ -310,11 +323,10 @@ public final class BackgroundBudget {
             this.work = work;
         }
 
-        /** It makes up for the rests. */
+        /** It makes up for the rests. A crowd would not gain on the log by its share, and that would only delay publishers. */
         double floorBytesPerS() {
-            return (LEAST_BYTES_PER_S + work.floorShare * appendedBytesPerS / copies)
-                    * CYCLE_NS
-                    / (CYCLE_NS - wholeRestNs());
+            double share = work.floorShare * FEW_TURNS / Math.max(FEW_TURNS, turns.size());
+            return (LEAST_BYTES_PER_S + share * appendedBytesPerS / copies) * CYCLE_NS / (CYCLE_NS - wholeRestNs());
         }
 
         double bytesPerS() {

@@ -21,19 +21,28 @@ final class BackgroundRate {
     private double brake = 1;
     private double step = MOST_STEP;
     private double usedShare;
+    private double ofFloor;
 
     double bytesPerS() {
         return borneBytesPerS * brake;
     }
 
+    /** Whether little more than the floor has been used in the last half second. */
+    boolean isNearFloor() {
+        return ofFloor < 2;
+    }
+
     /** Ends a time of about so many intervals. */
     void steer(Verdict verdict, double usedBytesPerS, double floorBytesPerS, double intervals) {
         usedShare += (Math.min(1, usedBytesPerS / bytesPerS()) - usedShare) * Math.min(1, intervals / 4);
+        ofFloor += (Math.min(4, usedBytesPerS / floorBytesPerS) - ofFloor) * Math.min(1, intervals / 16);
         if (verdict == Verdict.LATE) {
             // A delay shows about two intervals after its cause. One that outlasts the brake is no stray one.
             borneBytesPerS *= Math.max(BRAKE, usedShare) * (brake < BRAKE * BRAKE ? BRAKE : CUT) / (1 + 2 * step);
             brake = Math.max(BRAKE * BRAKE * BRAKE, brake * BRAKE);
             step = Math.max(LEAST_STEP, step / 2);
+        } else if (verdict == Verdict.NONE) {
+            brake += (1 - brake) / 16;
         } else if (verdict != Verdict.FALLING) {
             double growth = 1 + (verdict == Verdict.USUAL ? step : LEAST_STEP);
             borneBytesPerS *= usedShare > 0.5 ? growth : StrictMath.pow(FADE, intervals);
@@ -45,6 +54,12 @@ final class BackgroundRate {
             borneBytesPerS = floorBytesPerS;
             step = MOST_STEP;
         }
+    }
+
+    /** A rest may show that what held it down was no doing of its own. */
+    void onRest() {
+        step = isNearFloor() ? MOST_STEP : step;
+        brake = 1;
     }
 
     /** There was no limit, so it goes on from what was used. */

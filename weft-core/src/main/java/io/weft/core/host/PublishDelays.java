@@ -4,23 +4,29 @@ import io.weft.core.host.BackgroundBudget.Stage;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
-/**
- * Tells whether publishers are waiting longer than they do without background work, an interval at a time. What is usual is the ninth
- * decile of the intervals that had no such work, since a tail latency is made of the worst ones, and noise that is there anyway must not count.
- */
+/** Tells whether publishers are waiting longer than the {@link UsualDelay}s of their stages, an interval at a time. */
 final class PublishDelays {
     static final long INTERVAL_NS = 25_000_000;
-
-    /** A rare append stands for the intervals before it, up to so many. */
-    private static final int MOST_INTERVALS = 4;
 
     /** Background work may add this part of what is usual, and as much as a thread takes to wake. */
     private static final double MARGIN = 0.25;
 
     private static final long JITTER_NS = 500_000;
 
+    private static final int FAR_OFF = 4;
+    private static final long MEMORY_NS = 400 * INTERVAL_NS;
+
+    /** A rare append stands for the intervals before it, up to so many. */
+    private static final int MOST_INTERVALS = 4;
+
+    /** The few intervals of a rest count so many times, so that what is usual is renewed within seconds. At the floor they count double. */
+    private static final int REST_WEIGHT = 3;
+
+    /** Without work it learns from one interval in so long. The rush with which a crowd connects is then too short to count. */
+    private static final long IDLE_SAMPLE_NS = 8 * INTERVAL_NS;
+
     enum Verdict {
-        /** Nothing was published. */
+        /** Nothing was published, or nothing that shows the state of the link. */
         NONE,
         USUAL,
         /** Longer, but within the margin. */
@@ -30,9 +36,20 @@ final class PublishDelays {
         LATE
     }
 
+    /** What background work has lately done. */
+    enum Effort {
+        NONE,
+        /** It is near its floor, so the delay that is left in a rest has another cause. */
+        LITTLE,
+        /** Its bytes may still fill the queues in a rest. */
+        MUCH
+    }
+
     private final Series[] stages =
             Arrays.stream(Stage.values()).map(stage -> new Series()).toArray(Series[]::new);
     private long lastExcessNs;
+    private long heardNs = Long.MIN_VALUE;
+    private boolean isFarOff;
     private long longestNs;
 
     /** Any thread may call this, and one at a time the others. */
@@ -41,41 +58,45 @@ final class PublishDelays {
         stages[stage.ordinal()].count.increment();
     }
 
-    /**
-     * Ends an interval.
-     *
-     * @param undisturbedNs for how long there had been no background work when it began. Delays are learnt as usual, unless they have been longer than that twice in a row
-     * @param weight for how many intervals it then counts
-     */
-    Verdict judge(long undisturbedNs, int weight, long nowNs) {
+    /** Ends an interval, before which background work had rested for so long, or not at all. */
+    Verdict judge(Effort effort, long restedNs, long nowNs) {
         long excessNs = -JITTER_NS;
         long marginNs = 0;
-        long mostNs = -1;
+        long mostNs = 0;
+        boolean crossed = false;
         for (Series stage : stages) {
             long count = stage.count.sumThenReset();
             if (count > 0) {
                 long meanNs = stage.sumNs.sumThenReset() / count;
-                if (Math.min(meanNs, stage.lastNs) < undisturbedNs) {
-                    long intervals = Math.max(1, Math.min(MOST_INTERVALS, (nowNs - stage.heardNs) / INTERVAL_NS));
-                    stage.learn(meanNs, weight * intervals);
-                }
-                stage.heardNs = nowNs;
-                stage.lastNs = meanNs;
-                excessNs += meanNs - stage.usualNs();
-                marginNs += (long) (stage.usualNs() * MARGIN);
+                stage.onInterval(meanNs, effort, restedNs, nowNs);
+                excessNs += meanNs - stage.usual.ns();
+                heardNs = nowNs;
+                crossed |= stage != stages[Stage.DISK.ordinal()];
                 mostNs = Math.max(mostNs, meanNs);
             }
+            // Publishers wait for all stages, also for those of which this interval has no sample.
+            marginNs += nowNs - stage.heardNs < MEMORY_NS ? (long) (stage.usual.ns() * MARGIN) : 0;
         }
-        if (mostNs < 0) {
+        if (!crossed && excessNs <= marginNs) {
             return Verdict.NONE;
         }
         boolean falls = excessNs < lastExcessNs;
         lastExcessNs = excessNs;
         longestNs = mostNs;
+        isFarOff = excessNs * MARGIN > FAR_OFF * marginNs;
         if (excessNs <= marginNs) {
             return excessNs <= 0 ? Verdict.USUAL : Verdict.RAISED;
         }
         return falls ? Verdict.FALLING : Verdict.LATE;
+    }
+
+    boolean hasHeardSince(long sinceNs) {
+        return heardNs > sinceNs;
+    }
+
+    /** Whether the last interval was so slow that either the usual is out of date, or a long queue has to run out. */
+    boolean isFarOff() {
+        return isFarOff;
     }
 
     /** The longest stage of the last interval that had any. */
@@ -86,26 +107,32 @@ final class PublishDelays {
     private static final class Series {
         final LongAdder sumNs = new LongAdder();
         final LongAdder count = new LongAdder();
-        long lastNs;
-        long heardNs;
-        private final long[] learntNs = new long[128];
-        private long learnt;
-        private long usualNs;
+        final UsualDelay usual = new UsualDelay();
+        private long lastNs;
+        private long heardNs;
+        private long sampledNs;
 
-        void learn(long meanNs, long times) {
-            for (int i = 0; i < times; i++) {
-                learntNs[(int) (learnt++ % learntNs.length)] = meanNs;
-            }
-            usualNs = -1;
-        }
+        /** Whether no queue was left when this rest began, or since. */
+        private boolean isDrained;
 
-        long usualNs() {
-            if (usualNs < 0) {
-                long[] sorted = Arrays.copyOf(learntNs, (int) Math.min(learnt, learntNs.length));
-                Arrays.sort(sorted);
-                usualNs = sorted[sorted.length * 9 / 10];
+        void onInterval(long meanNs, Effort effort, long restedNs, long nowNs) {
+            long intervals = Math.max(1, Math.min(MOST_INTERVALS, (nowNs - heardNs) / INTERVAL_NS));
+            if (effort != Effort.NONE) {
+                usual.see(meanNs);
             }
-            return usualNs;
+            // Its appends must have begun in the rest, unless they met a stall there.
+            boolean rested = Math.min(meanNs, lastNs) < restedNs;
+            if (effort == Effort.NONE && (!usual.isKnown() || nowNs - sampledNs >= IDLE_SAMPLE_NS)) {
+                usual.learnAtEase(meanNs, usual.isKnown() ? 1 : intervals);
+                sampledNs = nowNs;
+            } else if (rested && (effort == Effort.LITTLE || isDrained || usual.ns() == 0)) {
+                usual.learnInRest(meanNs, (effort == Effort.LITTLE ? 2 : 1) * REST_WEIGHT * intervals, nowNs);
+            } else if (rested) {
+                usual.learnAtMost(meanNs, REST_WEIGHT * intervals);
+            }
+            isDrained = (isDrained && restedNs > 0) || meanNs <= usual.ns();
+            heardNs = nowNs;
+            lastNs = meanNs;
         }
     }
 }

@@ -122,7 +122,8 @@ public final class Feed {
             LossProbe probe = new LossProbe(sender, lossy);
             Pulses pulses = new Pulses(loop, () -> !lossy.get());
             Throttle quotas = new Throttle(loop, host.accounts(), Direction.READ);
-            FeedLane lane = new FeedLane(loop, head, pulses, filters, quotas, sentBytes);
+            FeedLane lane =
+                    new FeedLane(loop, head, pulses, filters, quotas, isRelay ? null : host.background(), sentBytes);
             Consumer<Reply<Done>> answer = isRelay ? probe::answer : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
             InterestTable interests = new InterestTable(

@@ -2,6 +2,8 @@ package io.weft.core.relay;
 
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundCredit;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -53,7 +55,12 @@ final class FeedLane {
     /** The loop beats so many times in a heartbeat. It says nothing to a pull that has had a frame within the last of those. */
     private static final int QUIET_BEATS = 2;
 
+    /** A pull that is far behind waits until it may be sent so much. */
+    private static final int LEAST_LATE_BYTES = 16 << 10;
+
     private final Loop loop;
+    private final Head head;
+    private final @Nullable BackgroundBudget background;
     private final Cohorts cohorts;
     private final Pulses pulses;
     private final MemoryShare filters;
@@ -63,7 +70,17 @@ final class FeedLane {
     private long beats;
     private long turns;
 
-    FeedLane(Loop loop, Head head, Pulses pulses, MemoryShare filters, Throttle quotas, Counter sentBytes) {
+    /** Pulls that are far behind are sent what {@code background} pays for. A relay has none, since no publisher needs its link. */
+    FeedLane(
+            Loop loop,
+            Head head,
+            Pulses pulses,
+            MemoryShare filters,
+            Throttle quotas,
+            @Nullable BackgroundBudget background,
+            Counter sentBytes) {
+        this.head = head;
+        this.background = background;
         this.loop = loop;
         this.cohorts = new Cohorts(loop, head);
         this.pulses = pulses;
@@ -146,6 +163,9 @@ final class FeedLane {
 
     private void beat(Session session, Peer peer) {
         for (Served pull : peer.pulls.values()) {
+            if (pull.late != null && pull.late.isWaiting()) {
+                pull.onProgress();
+            }
             boolean hasNews = pull.sentPosition < pull.position && pull.isQuiet();
             boolean isSilent = pull.creditBytes > 0 && beats - peer.spokenBeat >= QUIET_BEATS;
             if ((hasNews || isSilent) && session.connection().isWritable()) {
@@ -183,6 +203,8 @@ final class FeedLane {
         private final Throttle.Waiter waiter;
         private final OpenPull open;
         private final Part part;
+        private final @Nullable BackgroundCredit late =
+                background == null ? null : new BackgroundCredit(background, loop, this::pump);
         private Loop.@Nullable Timer settling;
         private Reservation room = Reservation.NONE;
         private long position;
@@ -231,6 +253,10 @@ final class FeedLane {
                 peer.blocked.add(this);
                 return;
             }
+            if (late != null && isLate() && !late.covers(LEAST_LATE_BYTES, Long.MAX_VALUE)) {
+                releaseRoom();
+                return;
+            }
             if (!(missedBytes > 0 ? quotas.admitsBegun(user, waiter) : quotas.admits(user, waiter))) {
                 releaseRoom();
                 return;
@@ -275,6 +301,9 @@ final class FeedLane {
             }
             peer(session).blocked.remove(this);
             quotas.leave(user, waiter);
+            if (late != null) {
+                late.close();
+            }
             reserve(0);
             releaseRoom();
         }
@@ -300,6 +329,10 @@ final class FeedLane {
                 room = session.connection().reserve(bytes, this::pump);
             }
             return room.isGranted();
+        }
+
+        private boolean isLate() {
+            return head.isOld(position);
         }
 
         boolean isQuiet() {
@@ -329,6 +362,9 @@ final class FeedLane {
             reserve(0);
             turnBytes = hasTurn ? quotas.turnBytes(user) : 0;
             missedBytes = 0;
+            BackgroundCredit paying = isLate() ? late : null;
+            turnBytes = paying == null ? turnBytes : Math.min(turnBytes, Math.max(1, paying.bytes()));
+            long allowedBytes = turnBytes;
             try {
                 if (answer.end() == position && isQuiet()) {
                     sendRange();
@@ -344,6 +380,9 @@ final class FeedLane {
                 }
             } catch (IOException e) {
                 fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));
+            }
+            if (paying != null) {
+                paying.take(allowedBytes - turnBytes);
             }
             if (room.isGranted()) {
                 releaseRoom();

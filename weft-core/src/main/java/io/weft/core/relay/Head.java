@@ -78,6 +78,11 @@ final class Head {
         this.sealing = new ThrottledTask(loop, () -> LONGEST_REST_NS, this::sealDue);
     }
 
+    /** Whether a reader at a position is far behind. Any loop may ask. */
+    boolean isOld(long position) {
+        return sources.isOld(position);
+    }
+
     /** From any loop. */
     void read(Demand demand) {
         loop.execute(() -> route(demand, NEAR_POSITIONS));

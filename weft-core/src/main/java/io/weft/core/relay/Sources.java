@@ -50,7 +50,7 @@ final class Sources {
     private final List<ReadContext> forOld = new ArrayList<>();
     private final Map<String, Long> fullUntilNs = new HashMap<>();
     private final Ground wholeLog = new Ground(this::askEnd, () -> {});
-    private long recentPosition;
+    private volatile long recentPosition;
     private long nextQuestionNs;
 
     /** The loops of {@code workers} fetch and check for it, and the first is its own. */
@@ -142,6 +142,7 @@ final class Sources {
         return !isPulled || memory.take(bytes);
     }
 
+    /** Any loop may ask. */
     boolean isOld(long position) {
         return position < recentPosition;
     }

@@ -492,7 +492,7 @@ public final class SegmentWriter {
         limits.follow(cluster.view(), listener.roomShare());
         peers.review(nowNs, segments::uses);
         if (batches) {
-            background.onWriter(peers.copies(), peers.isPressed(), nowNs);
+            background.onWriter(peers.copies(), peers.isPressed(), syncLatency.isSaturated(), nowNs);
         }
         segments.finish(segment -> lifetime.ends(segment, nowNs));
         flush.request();

@@ -91,12 +91,41 @@ class BackgroundBudgetTest {
         run(1, mb -> 1);
         // Credit holds delays level.
         DoubleUnaryOperator pressed = mb -> {
-            budget.onWriter(3, true, nowNs);
+            budget.onWriter(3, true, true, nowNs);
             return 1;
         };
         assertThat(run(8, pressed, Work.REPAIR)[0]).isBetween(10.0, 14.0);
         // One reader at the tail takes a third of what a broker stores.
         assertThat(run(8, pressed, Work.CATCHING_UP)[0]).isBetween(45.0, 55.0);
+    }
+
+    @Test
+    void anUpsetWhenWorkBeginsIsForgotten() {
+        DoubleUnaryOperator link = linkDelay(125, 0.6);
+        run(10, link);
+        double usualMs = p99Ms();
+        run(1, mb -> 150);
+        run(4, mb -> 150 + link.applyAsDouble(mb), Work.CATCHING_UP);
+        run(2, link, Work.CATCHING_UP);
+        delaysMs.clear();
+
+        run(28, link, Work.CATCHING_UP);
+        assertThat(p99Ms()).isLessThan(100);
+
+        run(20, link, Work.CATCHING_UP);
+        assertThat(p99Ms()).isLessThan(2 * usualMs);
+    }
+
+    @Test
+    void itDoesNotGrowBlindlyOnceWritersAvoidItsFullLink() {
+        run(3, linkDelay(125, 0));
+        run(4, linkDelay(125, 0), Work.REPAIR);
+        double mb = 0;
+        for (int ms = 0; ms < 3000; ms++, nowNs += MS) {
+            budget.onLogGrew(nowNs / MS, nowNs);
+            mb += work(budget, Work.REPAIR, nowNs);
+        }
+        assertThat(mb / 3).isBetween(40.0, 200.0);
     }
 
     @Test
@@ -115,7 +144,7 @@ class BackgroundBudgetTest {
 
     @Test
     void aStandbyKeepsUpWithTheLogWhateverTheDelayAndTakesLittleMore() {
-        budget.onWriter(2, false, nowNs);
+        budget.onWriter(2, false, false, nowNs);
         appendBytes = 20_000;
         run(5, mb -> 1);
         double[] mbPerS = run(8, mb -> 10 * Math.pow(10, nowNs / 1e9 - 5), Work.STANDBY, Work.CATCHING_UP);
@@ -177,7 +206,8 @@ class BackgroundBudgetTest {
             double tookMs = delayMs.applyAsDouble(mb);
             if (ms % appendEveryMs == 0) {
                 delaysMs.add(tookMs);
-                budget.onDelay(Stage.DISK, (long) (tookMs * MS), appendBytes, nowNs);
+                budget.onDelay(Stage.DISK, 0, appendBytes, nowNs);
+                budget.onDelay(Stage.REPLICA, (long) (tookMs * MS), 0, nowNs);
             }
         }
         return mbPerS;

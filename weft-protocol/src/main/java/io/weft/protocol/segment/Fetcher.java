@@ -53,7 +53,8 @@ public final class Fetcher {
     int nextId;
     long allOutstandingBytes;
     private long nextSweepNs;
-    private boolean ticking;
+    private Loop.@Nullable Timer ticker;
+    private boolean dozes;
     /** The bits of an id that say how replicas are to pace it. */
     int pacing;
 
@@ -196,14 +197,22 @@ public final class Fetcher {
     }
 
     void keepTicking() {
-        if (!ticking && allOutstandingBytes > 0 && !closed) {
-            ticking = true;
-            loop.schedule(TICK_NS, this::tick);
+        if ((ticker == null || dozes) && allOutstandingBytes > 0 && !closed) {
+            // A crowd that only waits for its turns would take the cores with ticks.
+            boolean isQueued = sources.values().stream().allMatch(Source::isIdleOrQueued);
+            if (ticker != null && !isQueued) {
+                ticker.cancel();
+                ticker = null;
+            }
+            if (ticker == null) {
+                dozes = isQueued;
+                ticker = loop.schedule(dozes ? Times.TICK_NS : TICK_NS, this::tick);
+            }
         }
     }
 
     private void tick() {
-        ticking = false;
+        ticker = null;
         long nowNs = loop.nowNs();
         long patienceNs = patience.ns();
         for (Source source : List.copyOf(sources.values())) {

@@ -61,6 +61,14 @@ final class Source {
         return attempts.values().stream().anyMatch(attempt -> attempt.fetch == fetch);
     }
 
+    /** Whether none of its requests can be late just now. */
+    boolean isIdleOrQueued() {
+        return attempts.isEmpty()
+                || (session != null
+                        && session.connection().isKeptWaiting()
+                        && attempts.keySet().stream().allMatch(id -> id >= 0));
+    }
+
     /** Asks for a segment that never exists. */
     void probe() {
         if (!probing) {
