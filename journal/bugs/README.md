@@ -16,7 +16,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [use-stopped-pool-is-blamed-on-a-message](use-stopped-pool-is-blamed-on-a-message.md) | A pool that was stopped in good order is blamed on a message that none of it saw |
 | [fixes-dead-upgrade-leaves-aborted-bytes-for-good](fixes-dead-upgrade-leaves-aborted-bytes-for-good.md) | Until the leader has counted them again, segments that a transaction held during the upgrade to 0.7 count as empty |
 | [limited-readers-download-twice-from-thin-nodes](limited-readers-download-twice-from-thin-nodes.md) | Readers with limited rights download some messages two or three times if the nodes' links are thin |
-| [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copies 80 KB in a round trip |
+| [repair-delays-acks-on-thin-links](repair-delays-acks-on-thin-links.md) | On thin links, repair delays acknowledgements two to four times |
 | [report-connect-fails-behind-silent-servers](report-connect-fails-behind-silent-servers.md) | `Weft.connect` fails on a healthy cluster if the first four of its servers are silent |
 | [read-late-crowd-starves-publishers](read-late-crowd-starves-publishers.md) | A crowd of late readers fills the brokers' links, and publishes time out |
 | [direct-readers-lag-on-busy-links](direct-readers-lag-on-busy-links.md) | Direct readers on busy links are now and then over 50 ms behind |
@@ -86,6 +86,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copied 80 KB in a round trip |
 | [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [large-files-stall-publishers](large-files-stall-publishers.md) | With large files, a publisher seemed to stall for seconds while no sync did |
 | [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |

@@ -1,13 +1,13 @@
-# Beside any publisher, repair copies 80 KB in a round trip
+# Beside any publisher, repair copied 80 KB in a round trip
 
-**Open.** Found by an independent test of full restarts.
+**Fixed.** Found by an independent test of full restarts.
 
-**How it shows.** Repair ran at 3.7 MB/s and was unfinished after 90 s, with `/ready` at 503 on every broker. With no publisher it copied 813 MB in 14 s. Release 0.5 is as slow.
+**How it showed.** With round trips of 30 ms and 20 small messages a second, repair of a wiped node ran at 3.7 MB/s and was unfinished after 90 s, with `/ready` at 503 on every broker.
 
-**To stage it.** Give three nodes round trips of 30 ms and 900 MB of log. Kill all, wipe one, and start them. Publish 20 small messages a second.
+**Cause.** `Repairer` had one fetch under way. `BackgroundBudget` sized it for 5 ms or the last sync, whatever the fetch itself took. The budget grew to at most three times what was used, so it never left its floor.
 
-**Cause.** `Repairer` has one fetch under way. `BackgroundBudget` sizes it for 5 ms or the last sync, whatever the fetch itself takes. The budget grows to at most three times what is used, so it never leaves its floor.
+**Fix.** A window of fetches that fits the link runs over several segments and all holders ([the design](../repair-speed.md)). The same case now repairs 757 MB in 4 s.
 
-**Fix to try.** Keep a window of fetches under way that fits the link, over several segments at once.
+**Tests.** `RepairSpeedTest`, of whose eight cases six fail without the fix, `SegmentStreamsTest` and `RequestWindowTest`.
 
-**Test.** None yet.
+**Cost.** Up to four more threads on a broker, and one more copy of each byte in memory. Repair that fills thin links [delays acknowledgements](repair-delays-acks-on-thin-links.md).
