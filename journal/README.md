@@ -86,6 +86,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Which offset has a record after a forced trim?](renumbered-offsets.md) | That of the root's numbering, wherever it is read |
 | [How does a log survive the loss of its site?](standby.md) | A second cluster copies its segments and then a cut of its root. A ceiling keeps their positions apart |
 | [How does a pair upgrade, bound its loss and make room?](standby-in-0.7.md) | It keeps one format, only the primary's ceiling falls, and a full standby drops what the primary has trimmed |
+| [How does a standby catch up?](standby-catching-up.md) | Cuts, segments and replicas overlap, and the primary paces it above what keeps it up. Nearly full links still delay publishers |
 | [How does the old primary return after a promotion?](failing-back.md) | It saves its tail to a file, and becomes a new standby that keeps the segments which both have |
 | [How does a backup keep what it needs?](backup-holds.md) | By a named hold, which brokers and the archive heed |
 | [What if two roots share a bucket?](shared-bucket.md) | Names never repeat, and a root that finds later objects deletes none of its own |

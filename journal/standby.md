@@ -68,7 +68,7 @@ Each link's bytes, second by second, then showed four causes.
 - A standby that was killed whole [loaded no cut](bugs/standby-restart-never-catches-up.md) in the two minutes that it was watched. That is fixed. The first suspect, a round trip for each of repair's steps, was not the main cause.
 - With only that fix it loaded cuts and stayed 23 to 60 s behind, since [its backlog crossed up to twice](bugs/standby-backlog-crosses-twice.md). That is fixed too.
 - The workload has a reader, which the simulated one lacks. So the primary sends each byte twice, which sets its peak, and three times with a standby. 60% of the peak is then 90% of its links, and a minute's cut takes three to make up at best.
-- The long link idles while a round's bytes spread in the standby. That is [open](bugs/standby-stays-behind-on-full-links.md).
+- The long link idles while a round's bytes spread in the standby. That was [redesigned](standby-catching-up.md).
 
 The wire was not the limit: it carried 8 MB/s, with all of the primary's links full. After both fixes, with `--link 40 --seconds 12 --repeats 1 --cut 20` and `--jvm='-Xmx1g -XX:TieredStopAtLevel=1'`,
 one run each, on four cores that builds, tests and in part the other run kept fully busy:

@@ -30,7 +30,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 | [backlog-grows-after-a-loss-on-full-links](backlog-grows-after-a-loss-on-full-links.md) | After a broker's loss, links that are 86% full may not keep up |
 | [standby-same-disks-never-catch-up](standby-same-disks-never-catch-up.md) | A standby with the primary's disks never caught up after the log had turned over |
 | [standby-promotion-undeletes](standby-promotion-undeletes.md) | A promotion brought back messages that had just expired |
-| [standby-stays-behind-on-full-links](standby-stays-behind-on-full-links.md) | On links that are 90% full, a standby does not catch up under load, and a switch waits |
+| [standby-stays-behind-on-full-links](standby-stays-behind-on-full-links.md) | On links that are 90% full, a standby is slow to catch up, and delays publishers |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |

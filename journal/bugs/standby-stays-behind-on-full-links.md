@@ -1,12 +1,16 @@
-# On nearly full links a standby does not catch up under load
+# On nearly full links a standby is slow to catch up, and delays publishers
 
-**Open.** It costs time, and a promotion meanwhile loses more. It has no test yet: `bench/standby --link 40 --cut 20` shows it.
+**Fixed in part.** It costs time, and a promotion meanwhile loses more. Found by `bench/standby`.
 
-**How it shows.** At 60% of the peak, with one reader, the standby was 4.6 s behind, and had not caught up 180 s after a cut of 20 s.
-A switch waited for the load to end, since it needs a round of under 2 s.
-That was on crowded cores. [On idle ones](../standby.md#on-idle-cores) it was up to 2.4 s behind and switched in 3 s, but had still not caught up roughly 100 s after a restart.
+**How it showed.** At 60% of the peak, with one reader, the standby stayed seconds behind and never made up a cut. A switch waited for the load to end.
 
-**Cause.** The primary's links are then 90% full, so the standby could gain at most a third of the load. It does not use even that.
-A closed segment goes to its second replica only once the first has all of it, and a wave waits for its busiest broker. Meanwhile the long link is idle, for about a quarter of a long round.
+**Cause.** The long link was idle while a cut's bytes spread, while a wave waited for its busiest broker, and between requests.
 
-**What might mend it.** Let the second replica follow the first step by step, and begin the next wave while the last spreads. Neither has been tried. See [the figures](../standby.md#real-processes).
+**Fix.** Cuts, segments and replicas [overlap](../standby-catching-up.md), and the primary paces the standby.
+
+**Test.** `BusyStandbyTest`, and `BackgroundBudgetTest.aStandbyKeepsUpWithTheLogWhateverTheDelayAndTakesLittleMore`.
+
+**Cost.** The standby's leader holds up to 16 cuts, and the primary's the changes since as many. A primary whose publishers are delayed gives its standby only a twentieth more than it needs to keep up.
+
+**Still open.** Where a standby that keeps up fills real links to about 90%, the primary's p99 is five times its usual, and ten times while it catches up. It then made up a backlog in only one of seven runs, of as many variants.
+`bench/standby --link 40 --rate 3800 --steps cut` shows that. It has no test, since the simulator's thin links are shared evenly and have no common queue.
