@@ -59,6 +59,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
 | [How does repair come near the links' limit?](repair-speed.md) | One measured window of requests runs through queued orders, from all holders |
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
+| [One controller for all work that can wait](one-background-budget.md) | One rate follows publishers' delays, against what they are in rests that all nodes take together |
 | [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |
 | [Why did a crowd of readers stop the order?](readers-stop-the-order.md) | Shards loaded through a loop that readers could fill. Readers now take turns and share their scans |
 | [How are archived messages stored and read?](archive-reads.md) | Sorted by topic within sections of 8 MiB, and merged by servers that keep nothing for a reader |

@@ -104,3 +104,14 @@ In both clients' tests, the scripted nodes of "messages of lost keys are not han
 | --- | --- | --- |
 | `StandbyCopiesTest.damage` | It flipped byte 44 of each copy's file. A standby's first commit is now large enough for the store to keep it in its log, so three files began with a hole, and the flip damaged nothing | It flips that byte, or the first that the file holds if that lies further on. It still wants every file found damaged and made again |
 | `FollowingTest.anAbsentStandbyHoldsNothingBackOnThePrimary` | It read from the log's start just as the primary's retention trimmed once more, about 10 s after the last publish, and got `TrimmedException` | At the same moment as before it checks the standby's start, and now also its end. It compares the two logs 10 s later |
+
+## One controller for work that can wait
+
+| Test | What was wrong | What it does now |
+| --- | --- | --- |
+| `CatchUpQueueTest.aLongFetchHasItsTurnAmongManyShortOnes` | It relied on one turn for each session, whatever its size | Sessions with long and short fetches must get equal bytes, and all must be charged |
+| Its two tests of `isBehind` | They fixed guesses from a segment's age, which let old bytes of open segments pass | Removed. Every unmarked fetch is held, and `LateReadersTest` has the readers at the tail |
+| `BackgroundBudgetTest`: the two tests of `UsualPeak` and noise, and repair's and readers' noise | `UsualPeak` is gone | The same noise, times and bounds, for both kinds. Forgetting noise may take 12 s, where it was 8 |
+| Its `repairLeavesFullLinksToPublishersButOnlyForTenSeconds` | The patience is gone | Saturated publishers leave repair a ninth of what is appended, from the start |
+| Its `readersGainOnABrokerThatPublishesMostOfWhatItStores` | That floor and the broker's own copies could exceed its link | Readers get 1.5 times the node's part of the log, and turn to other replicas for the rest |
+| Its three tests of lulls | Lulls are no longer a state | A log that grows elsewhere still sets a limit, which ends after a second of quiet. Rare appends are in the test of a light publisher |

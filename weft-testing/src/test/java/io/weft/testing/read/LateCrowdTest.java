@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many clients begin late together, and want far more than the links of three brokers carry. Times are simulated.
  *
@@ -49,6 +50,17 @@ class LateCrowdTest {
     @ParameterizedTest
     @CsvSource({"40, 12e6, 0.1, 0", "8, 12e6, 0.3, 2"})
     void theyShareWhatPublishersLeave(int clients, double linkBytesPerS, double load, int delayMs) {
+        assertShared(clients, linkBytesPerS, load, delayMs, 3, 0.25);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/read-late-crowd-starves-publishers.md")
+    void theyTakeHalfOfItWithinTwiceTheUsualTail() {
+        assertShared(40, 12e6, 0.1, 0, 2, 0.5);
+    }
+
+    private static void assertShared(
+            int clients, double linkBytesPerS, double load, int delayMs, double mostRise, double leastShare) {
         Scene scene = new Scene(1, 0).valueBytes(1_000).batchMessages(BATCH_MESSAGES);
         scene.start();
         if (delayMs > 0) {
@@ -88,8 +100,8 @@ class LateCrowdTest {
                 ofLeft,
                 (double) fetched / read.getSum(),
                 read.getMin() / read.getAverage());
-        assertThat(duringMs).isLessThan(3 * usualMs);
-        assertThat(ofLeft).isGreaterThan(0.25);
+        assertThat(duringMs).isLessThan(mostRise * usualMs);
+        assertThat(ofLeft).isGreaterThan(leastShare);
         assertThat((double) fetched).isLessThan(1.5 * read.getSum());
         assertThat((double) read.getMin()).isGreaterThan(read.getAverage() / 3);
     }
