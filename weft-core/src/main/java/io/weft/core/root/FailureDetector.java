@@ -92,6 +92,11 @@ final class FailureDetector {
 
     void start() {
         shardFailover.relieveLastLeader();
+        // The voters have been patient with the last leader already.
+        Member last = state.view().members().get(state.view().leader());
+        if (last != null && remedies.patienceNs() > 0) {
+            provenNs.put(last.incarnation(), loop.nowNs() - remedies.patienceNs());
+        }
         restartTicks();
         leadership.onEnd(() -> {
             stopTicks();

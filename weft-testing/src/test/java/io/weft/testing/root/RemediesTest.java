@@ -191,6 +191,27 @@ class RemediesTest {
     }
 
     @Test
+    void whileTheLeadChurnsAFrozenLeaderIsWaitedForOnlyOnce() {
+        start(7, 7);
+        for (int i = 0; i < 3; i++) {
+            int late = cluster.view().leader();
+            pause(late, ofMillis(90));
+            cluster.world.run(ofMillis(100));
+            cluster.machine(late).pause();
+            cluster.await("another leads", ofSeconds(2), () -> cluster.view().leader() != late);
+            cluster.machine(late).resume();
+            cluster.world.run(ofMillis(600));
+        }
+        int frozen = cluster.view().leader();
+        cluster.machine(frozen).pause();
+
+        assertThat(cluster.await(
+                        "another leads", ofSeconds(3), () -> cluster.view().leader() != frozen))
+                .isGreaterThan(ofMillis(450));
+        assertThat(timeUntilDown(List.of(frozen))).isLessThan(ofMillis(200));
+    }
+
+    @Test
     void verdictsThatAreInVainEndAndThePatienceIsForgottenAgain() {
         start(12, 12);
         int node = plain().get(0);
