@@ -31,6 +31,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Which process speaks for a seat?](seat-holders.md) | The last that has told every voter. Messages name their process and origin |
 | [How does a cold start go on without a dead voter?](start-without.md) | On an operator's word to each waiting process, it counts as an empty disk |
 | [How soon should Weft act on a silent or slow node?](failure-detection.md) | Cheap reactions come early, on suspicion. Only the verdict waits for the whole timeout. A node that all voters find slow hands over |
+| [How are the leader's remedies kept from feeding each other?](remedies.md) | They come in rounds, which take longer in a large cluster, and share one backoff |
 | [How does Weft notice a link that passes pings, but not work?](stalled-work.md) | The node whose work stalls tries the link with a full-sized frame, and reports through a voter |
 | [What does a writer do about a slow replica?](slow-replicas.md) | It writes what is overdue to a spare segment too, and leaves a replica that keeps losing |
 | [Where does a failover's time go?](failover-phases.md) | To the detection and the backlog in the simulator, and to cold code on busy cores. A lost zone no longer stops the storing |

@@ -87,6 +87,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copied 80 KB in a round trip |
+| [pausing-brokers-declared-dead](pausing-brokers-declared-dead.md) | In large clusters, running nodes were declared dead for pauses of under a second |
 | [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |
 | [large-files-stall-publishers](large-files-stall-publishers.md) | With large files, a publisher seemed to stall for seconds while no sync did |
 | [read-late-readers-bypass-idle-relays](read-late-readers-bypass-idle-relays.md) | Late readers of a topic crowd the brokers and lose ground, while the relays stay idle |

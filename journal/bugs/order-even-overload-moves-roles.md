@@ -17,4 +17,9 @@ At worst there were 20 to 30 verdicts, or no status for a minute afterwards.
 **What failed.** With findings of slowness switched off, roles still moved in 15 combinations, so no better comparison can end this. With the first fix something still moves in 19.
 Every sender would have to keep its queue shorter than the timeouts.
 
+**Since the [gate for remedies](../remedies.md)** the 32 combinations have 25 verdicts in place of 42, and as many changes of leader. Shards are also no longer gathered on the successor of a leader that they made slow, which took one combination from 39,000 acknowledgements to 99,700.
+
+With f = 2, tiny messages and 0.5 MB/s, acknowledgements still stop for up to 10 s, also with more patient voters. Senders repeat themselves into the full links: while nothing is ordered, brokers send 1 MB/s of frames to the shards for 0.2 MB/s of new batches,
+and the leader queues 1.3 MB/s of appends. The rate at which slices ride in the root's log is a constant, 16 times such a link.
+
 **Test.** `EvenOverloadTest.nothingMovesWhileOrderingFillsThem` is expected to fail. `noneOfEqualNodesIsListed` shows the first cause.

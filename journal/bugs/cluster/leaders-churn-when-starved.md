@@ -56,6 +56,8 @@ Eight simulated nodes each ran only for a part of every period, out of step with
 The length of the stalls matters more than the share of a processor. Each hop waits for its node's next turn, and the delivery timeout runs out. The backlog was gone at most 2.2 s after
 the stalls had ended, so this does not feed itself as [a starved client](../../starved-client.md) did. `StarvedVotersTest.soDoNodesThatAllStallForSecondsAtATime` is expected to fail.
 
+With the [gate for remedies](../../remedies.md), the last row has 2,954 acknowledged, a longest wait of 48 s, 1,019 lost and none unknown. No node is declared dead, and no role moves. What is left is the wait at each hop.
+
 ## Real nodes that starve for longer than the timeouts
 
 At a7218596, three nodes had the lowest priority on one core, beside their clients and two busy loops, for 55 s. Native, conditional, HTTP and Kafka clients were recorded for two minutes.
