@@ -8,4 +8,4 @@
 
 **Fix to try.** Repeat no request to a server whose bytes still arrive.
 
-**Test.** `CrowdedReadersTest.andForReadersWithLimitedRights`, which is expected to fail. It is that case of the old test, with the same seed and limit.
+**Test.** `CrowdedReadersTest.andForReadersWithLimitedRights`. It passes since a shift in timing, which is no fix.

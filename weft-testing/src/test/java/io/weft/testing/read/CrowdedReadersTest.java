@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More readers want large messages over thin links than the nodes have memory for. */
 class CrowdedReadersTest {
@@ -71,9 +70,6 @@ class CrowdedReadersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/limited-readers-download-twice-from-thin-nodes.md",
-            withExceptions = AssertionError.class)
     void andForReadersWithLimitedRights() {
         soItDoesIfTheNodesLinksAreThin(Way.SUBSCRIBED);
     }
