@@ -14,7 +14,7 @@ The advice assumed 256 MB/s for each head, and gave each relay as many readers o
 | Remove the gates on calm ticks | A tester tried it. A reader passed over one relay a minute, and the advice sent it back |
 | Each reader picks another server by itself | All of a full server's readers leave together, and a crowd scatters. Late echoes already did that, and caused the swings below. Not built |
 | Each server sheds pulls when its socket is full | A connection buffers 4 MB, which is seconds at these rates. Nor does it know where there is room. Not built |
-| The adviser books moves against what full servers served | Chosen. It already sees every reader and crowd, and works with servers of 0.6 |
+| The adviser books moves against what full servers served | Chosen. It already sees every reader and crowd, and needs nothing new of the heads |
 
 Weights still spread the work while all keep up: 32 readers are worth another head. That is no longer taken for a capacity.
 
@@ -34,9 +34,21 @@ The figures are the last reader's lag, as the links shrink at once to 1.5 times 
 
 **Wrong guesses.** That a majority of a full server's readers would complain: with fair shares those at the tail are well, and only the late ones are not. That three fruitless moves show a reader's own limit: they muted readers in the middle of the search, so only moves that leave the rate as it was count.
 
+## As real processes
+
+One run each, of forerunners of this code, on four cores. 24 readers need 24 MB/s. In 0.6 they fell 50 s behind, or out of retention.
+
+| Relays' links, MB/s | Readers | The worst lag, s | Under 2 s from |
+| --- | --- | --- | --- |
+| Six of 7 | The whole log | 1.8 | The start |
+| Three of 1.5, three of 12 | The whole log | 4.1 | 7 s |
+| Six from 1.5 to 12, with short queues | Four topics | 3.9 | 12 s, which misses the target of 10 |
+
+**Not measured:** the final code as real processes, more than eight uneven relays, links that keep varying, and readers or advisers of 0.6 beside it. `bench/uneven --relay-links` is meant for the first two, and has not been run.
+
 ## What it costs
 
-- A subscriber asks for the log's end once a second, and twice while it is behind. It was once in 3.5 s. The question reaches the root.
+- Each loop with subscribers asks for the log's end once a second for each, and twice while one is behind, but at most once in 50 ms. It was once in 3.5 s. The question reaches the root.
 - While advice is firm, readers bear a relay that is merely far or lossy until they are a quarter of a second behind.
 - Below a weak top, up to four relays and one more for each broker read the whole log from the brokers. It was six streams in all with six relays.
 - Echoes still judge a server that is slow alone. `SlowSourceTest` has readers leave one that adds 30 ms, which loses no ground.

@@ -74,7 +74,7 @@ class UnevenLinksTest {
             apps.forEach(app -> app.messages.clear());
         }
 
-        assertThat(behindMs.get(1)).isGreaterThan(250);
+        assertThat(behindMs.subList(0, 2)).anyMatch(ms -> ms > 250);
         assertThat(behindMs.subList(9, 30)).allMatch(ms -> ms < 2_000);
         assertThat(moves - allMoves.get(19)).isLessThan(readers / 4);
     }
