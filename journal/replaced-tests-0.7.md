@@ -115,5 +115,4 @@ In both clients' tests, the scripted nodes of "messages of lost keys are not han
 | Its `repairLeavesFullLinksToPublishersButOnlyForTenSeconds` | The patience is gone | Saturated publishers leave repair a ninth of what is appended, from the start |
 | Its `readersGainOnABrokerThatPublishesMostOfWhatItStores` | That floor and the broker's own copies could exceed its link | Readers get 1.5 times the node's part of the log, and turn to other replicas for the rest |
 | Its three tests of lulls | Lulls are no longer a state | A log that grows elsewhere still sets a limit, which ends after a second of quiet. Rare appends are in the test of a light publisher |
-| `SpreadReadersTest`, for readers that may subscribe | Nothing. A shift in timing made it show [an open bug](bugs/direct-readers-lag-on-busy-links.md) | The same, as `norIfTheyMaySubscribe`, which is expected to fail |
 | `UnevenLinksTest` | To see that the fault had struck, it looked only at the end of the second second. Readers that had recovered by then failed it | It wants the same lag after the first second or the second. Its limits are as they were |

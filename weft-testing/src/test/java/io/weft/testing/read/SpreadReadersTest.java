@@ -10,25 +10,17 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Eight brokers with limited links share what readers take, though the load is light for their disks. Times are simulated. */
 class SpreadReadersTest {
     private static final long LINK_BYTES_PER_S = 50_000_000;
 
     /** 40 MB/s, with a copy and six readers, take most of all links. */
-    @Test
-    void noBrokerSendsMuchMoreThanItsShareToSixReaders() {
-        assertEvenAndPrompt(false);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/direct-readers-lag-on-busy-links.md", withExceptions = AssertionError.class)
-    void norIfTheyMaySubscribe() {
-        assertEvenAndPrompt(true);
-    }
-
-    private static void assertEvenAndPrompt(boolean maySubscribe) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noBrokerSendsMuchMoreThanItsShareToSixReaders(boolean maySubscribe) {
         Scene scene = loaded(40);
         List<App> apps = IntStream.range(0, 6)
                 .mapToObj(i -> scene.app("reader-" + i, reader -> reader.useRelays(maySubscribe)))
