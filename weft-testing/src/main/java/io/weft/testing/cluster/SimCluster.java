@@ -6,6 +6,7 @@ import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Root;
+import io.weft.core.view.GatheredShards;
 import io.weft.core.view.PromotionHoles;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
@@ -208,6 +209,16 @@ public final class SimCluster {
     /** The status as a root leader gives it. It runs until there is one. */
     public Status.Report status() {
         return awaitStatus("the root has a leader", report -> report.rootLeader() != 0);
+    }
+
+    /** Runs until the leader has gathered the shards, as it does soon after a quiet cluster's restart. That gives each a new owner. */
+    public void awaitGathered() {
+        world.runUntil(
+                "the shards are gathered",
+                PATIENCE,
+                () -> ids().stream()
+                        .map(id -> node(id).view())
+                        .allMatch(view -> view.shards().stream().allMatch(GatheredShards.in(view)::includes)));
     }
 
     /** What a position would be if no restore, recovery or promotion had left a hole in the log. */

@@ -229,6 +229,7 @@ class ConditionsTest {
         IntStream.range(0, 100).forEach(i -> publishIf("key-" + i, 0));
         trim(50);
         replaceShards(3);
+        cluster.awaitGathered();
         IntStream.range(0, 20).forEach(i -> publishIf("key-" + i, 0));
         cluster.world().run(Duration.ofSeconds(2));
         double answers = cluster.metric("weft.shard.conditions");

@@ -42,6 +42,7 @@ class OldConditionsTest {
         log.create("loads", CONDITIONAL);
         IntStream.range(0, 100).forEach(i -> publishIf("key-" + i, 0, 1));
         restart();
+        cluster.awaitGathered();
         IntStream.range(0, 20).forEach(i -> publishIf("key-" + i, 0, 1));
         log.world.run(ofSeconds(2));
         double answers = cluster.metric("weft.shard.conditions");
