@@ -8,3 +8,7 @@ One machine cannot run 450 nodes without starving them, and the simulator's cost
 ## Second question
 
 Written before the run. With the leader's remedies behind one gate, what do a lost rack, a paused rack and a lost leader stall on 450 brokers, after a calm step and after an overload? Is any running node still declared dead?
+
+## Third question
+
+Written before the run. Now that readers leave full relays, does Kestrel's full size make every delivery for ten minutes with failures, at 60% of the links? Only separate machines have 64 relays whose strength changes as they run.
