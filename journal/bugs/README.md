@@ -86,6 +86,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [held-probe-makes-avoided-broker-silent](held-probe-makes-avoided-broker-silent.md) | A client left a running broker when one link and its probe were both held up |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copied 80 KB in a round trip |
 | [pausing-brokers-declared-dead](pausing-brokers-declared-dead.md) | In large clusters, running nodes were declared dead for pauses of under a second |
 | [restart-tls-readers-keep-cluster-down](restart-tls-readers-keep-cluster-down.md) | With TLS, 400 reading clients keep a restarted cluster down until they are stopped |

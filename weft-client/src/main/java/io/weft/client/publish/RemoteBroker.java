@@ -37,6 +37,7 @@ final class RemoteBroker implements Receiver {
     private final DeadlineTimer idle;
     private @Nullable Connection probe;
     private long probedNs = Long.MIN_VALUE;
+    private int unansweredProbes;
 
     RemoteBroker(
             Loop loop, Timers timers, Latency latency, Endpoint endpoint, BrokerHealth health, UploadWindow window) {
@@ -48,10 +49,14 @@ final class RemoteBroker implements Receiver {
         this.idle = new DeadlineTimer(timers, this::closeProbe);
     }
 
-    /** Whether to ping it for its delay, which the caller then does. One that is suspect gets few batches, and so more pings. */
+    /**
+     * Whether to ping it for its delay, which the caller then does. One that is suspect gets few batches, and so more pings. A probe's
+     * connection can be held up like any other, so pings do not wait for each other while it is being probed in vain.
+     */
     boolean mayAskDelay(long nowNs) {
         long delayNs = health.delayNs(nowNs);
-        return askedNs < nowNs - delayNs
+        boolean isProbedInVain = unansweredProbes > 1 && probedNs > nowNs - latency.silenceNs(nowNs);
+        return (isProbedInVain || askedNs < nowNs - delayNs)
                 && mayAsk(health.isSuspect(nowNs) ? latency.pingNs() : latency.firstPingNs() + delayNs, nowNs);
     }
 
@@ -76,6 +81,7 @@ final class RemoteBroker implements Receiver {
     void probe(long nowNs) {
         if (probedNs <= nowNs - latency.pingNs() / 2) {
             probedNs = nowNs;
+            unansweredProbes++;
             probe = probe == null ? loop.connect(endpoint, this) : probe;
             probe.send(probe.frame(FrameType.BATCHES, 0));
             idle.ringBy(nowNs + Times.LONG_IDLE_NS);
@@ -92,6 +98,7 @@ final class RemoteBroker implements Receiver {
 
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
+        unansweredProbes = 0;
         onHeard(loop.nowNs());
     }
 
