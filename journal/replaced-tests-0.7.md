@@ -143,3 +143,4 @@ Neither bug is fixed, and a pass says nothing about them. Each needs an expected
 | `PoisonMessageTest.aRunningMemberForgetsASkipWhenItsGroupDoes` | It seeks at once, as well as after 400 ms | Stricter |
 | `LateCopiesTest`'s list of requests without a case | It has the new `AskOutcome` | As strict: that is a question |
 | `StoreRig.counter` | It leaves out nodes that are not running | As strict for the tests that require a count of zero, whose nodes all run |
+| `ForeignFolderTest.anUpgradedClusterTellsUnmarkedSegmentsByTheirRecords` | It wanted no new file on the refused node. But its root's folder is empty, and the leader may admit it before it joins and checks its segments. A shift in timing showed that | It allows a new log of the root, and also wants the copies' bytes unchanged |

@@ -69,7 +69,7 @@ final class CopySample {
                     .collect(Collectors.toSet());
             long[] someBatches =
                     spread(batches.stream().mapToLong(Long::longValue).toArray(), MOST_COMPARED);
-            Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
+            Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot).unpaced();
             return LongStream.concat(LongStream.of(spread(kept, MOST_COMPARED)), LongStream.of(someBatches))
                     .distinct()
                     .mapToObj(segment -> compare(fetcher, segment, batches.contains(segment)))

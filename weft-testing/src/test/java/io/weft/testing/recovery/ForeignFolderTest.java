@@ -3,9 +3,11 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.membership.VoterSearch;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -17,6 +19,7 @@ import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -231,7 +234,18 @@ class ForeignFolderTest {
         }
 
         if (foreign) {
-            operator.assertRefused(3, SEGMENTS);
+            // Its root's folder is empty, so the leader may send it the root's log before it has joined and checked
+            // anything.
+            List<String> before = operator.keptFiles(3);
+            Map<Long, ByteBuf> copies = StoredCopies.on(operator.disk(3));
+            upgraded.machine(3).expectHalt();
+            upgraded.start(3);
+            assertThat(operator.awaitHalt(3)).contains(SEGMENTS);
+            assertThat(operator.keptFiles(3))
+                    .filteredOn(path -> !path.startsWith("root/raft/"))
+                    .isNotEmpty()
+                    .isEqualTo(before);
+            assertThat(StoredCopies.on(operator.disk(3))).isEqualTo(copies);
             operator.disk(3).wipe();
         }
 
