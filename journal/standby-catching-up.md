@@ -18,6 +18,8 @@ The changes were not timed one by one.
 
 **The catalog is never more than one cut ahead.** Noting a later cut's arrivals at once would close segments that the next cut lists as open, and give them later marks. So bytes for later cuts are only fetched, and the brokers confirm them when their cut is the next. That costs one local round trip. The archive's segments are not fetched ahead, since a promotion drops only those of one cut.
 
+**Bytes are fetched for four later cuts at most.** With no bound, quick brokers took the links from the one that the next cut waited for, and cuts loaded in bunches: 7 or 8 times in 13 s, against 11. With two, a cut of 8 s at a round trip of 200 ms took 20.6 s to make up, against 15.4 with four and 13.9 with no bound. The figures below are from before this bound.
+
 **A failure drops all the cuts that wait.** Merging them would need a rule for every part of a cut. The primary remembers the changes since its last 17 cuts instead. One of 0.6 remembers two, and then lists everything.
 
 **Oldest first.** Following the tail and filling in the backlog would need no floor. But nothing could load until the very end, and an open segment must be appended in order.

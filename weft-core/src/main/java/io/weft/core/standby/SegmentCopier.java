@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +56,9 @@ final class SegmentCopier {
     private static final int LARGE_A_BROKER = 4;
 
     private static final int LARGE_BYTES = 16 << 20;
+
+    /** So many later cuts keep the link busy. Brokers that ran further ahead would take it from one that the next cut waits for. */
+    private static final int CUTS_AHEAD = 4;
 
     /** Less is no load, so that a light log spreads over all brokers. */
     private static final int LEAST_LOAD_BYTES = 16 << 10;
@@ -243,10 +245,9 @@ final class SegmentCopier {
             return;
         }
         List<Job> jobs = new ArrayList<>();
-        if (take(first, jobs)) {
-            for (Iterator<Wanted> later = ahead.values().iterator(); later.hasNext() && take(later.next(), jobs); ) {
-                later.remove();
-            }
+        boolean hasRoom = take(first, jobs);
+        for (Wanted later : ahead.values().stream().limit(CUTS_AHEAD).toList()) {
+            hasRoom = hasRoom && take(later, jobs);
         }
         List<Closed> unknown = jobs.stream()
                 .map(job -> job.row.segment())
