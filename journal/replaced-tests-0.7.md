@@ -4,7 +4,8 @@ A fault test that fails is replaced only if the test itself is wrong, or a fix h
 These are all changes to tests and their helpers since 0beb6ea7, apart from new arguments, new format numbers, longer pinned records, moved code, added checks, and expected failures that now pass unchanged.
 
 The reasons are the authors'. The verdicts are those of second readers, models that wrote none of the changes. They read both versions of each, and ran none.
-Fourteen are **weaker**, and each of those says what would mend it. Seven of them are in the tests of [the background budget](#one-controller-for-work-that-can-wait).
+They called fourteen weaker. Five of those are **mended** since, and the mends have had no second reader.
+Nine are still **weaker**, and each says what would mend it or what the system misses. Four of them are in the tests of [the background budget](#one-controller-for-work-that-can-wait).
 
 ## Kafka's transactions
 
@@ -34,7 +35,7 @@ The first two rows asserted [the aborts that lost data](bugs/report-spring-skips
 | `KafkaFollower`'s commits | They get [the stamp](bugs/reused-offset-resets-commit.md) that a listener gives. Without it, a position passed for an offset from before the renumbering. In seed 64016 on ee296334, a commit of 602 came back as 925, past a forced trim's loss. With only the stamp added, it comes back as 602, and the consumer is stopped at the loss. Checks, seeds and faults are the same, but the stamp's question to the root shifts each run's timing. So seed 5 no longer met [a bug](bugs/product-running-consumer-passes-forced-trim.md) that now has a test of its own | The simulation was wrong: a real listener stamps those commits. No check is lost |
 | `ForgottenTransactionsTest` | It asks a listener for the commit, as consumers do, where it read the stored number. That is now [a lower bound with a mark](bugs/fixes-keep-recovery-sends-idle-kafka-group-out-of-range.md). The expected offsets are the same | The old one read a number that is no longer the answer. As strict. `aCommitNeverGoesBackBelowTheEarliestOffset`, which was expected to fail, is stricter: it also has an idle group, and asks for the records and the lag |
 | Tests that expected the first position after a restore or a recovery of voters, in `AdoptionTest`, `ArchiveRecoveryTest`, `BackupTest`, `CaughtUpOffsetsTest`, `RecoveryCommandsTest`, `HistoryTest`, `KafkaRollbackTest`, `LossRecoveryTest`, `RecoveredIndexTest`, `RollbackTest`, `StaleRootTest`, `StoredCluster`, `TwoTimelinesTest` and `VoterChangesTest` | The log now goes on [after a hole](bugs/bare-kafka-offset-reads-another-history.md). They expect the same numbers less that hole, which they take from the status | The promise changed. As strict, but for the next row: a lost or an extra message still shifts the number. They would pass with no hole too, and take a position inside it for its first. `NoOffsetTwiceTest` requires the hole |
-| `RecoveredIndexTest`, after a restore | It required the index's whole answer from before the backup. It now expects the numbering and the end's place at the hole's end | The promise changed. **Weaker**: the answer's `through` is no longer checked. To mend it, require that to be the hole's end |
+| `RecoveredIndexTest`, after a restore | It required the index's whole answer from before the backup. It now expects the numbering and the end's place at the hole's end | The promise changed. The answer's `through` was no longer checked. **Mended**: it must be the hole's end |
 | `Backups` and `Ledger`, in the product simulation | After a restore, the positions from the backup's end to the status's are a hole, and the holes above that backup are forgotten. Checks, seeds and faults are the same | As strict. The hole begins where the backup says that it ends, so it cannot excuse a message of the backup |
 | The audit's readers after a recovery or a restore | They must get the same messages. The end of those is now the status's start plus its `messages`, since its `end` lies beyond the hole | The old one asked for the lost history's messages in the hole. As strict: both took the end from the status, too low an end fails, since the reader then gets more than is due, and a backup must still reach all that was confirmed. The sum is right only while no earlier hole lies above the start |
 | `RecordDeletionTest.emptyingACompactedTopicDoesNotWaitForItsLag`, an expected failure | It now passes. It reads at once, where it waited 45 s, and also has an empty partition and a call for each | Stricter. Its call now has a timeout of 30 s, where it had none, so the wait lies before the answer |
@@ -47,7 +48,7 @@ Two tests staged their loss by forcing a trim of messages that the object store 
 | Test | What changed, and why | Verdict |
 | --- | --- | --- |
 | `KafkaArchiveTest.aForcedTrimInTheStoreMovesTheEarliestOffsetAndBoundsLagAndLoss` | It asserts the same, with the offsets after the jump | The old one staged a bug. As strict, and `ForcedTrimOfKeptTopicsTest` has the old steps |
-| `ArchivedCountsTest.aLossIsStillToldWhenTheFilesAroundItAreTidied`, once `aLossStaysOutOfRange…` | It asserts the earliest offset after the jump, and for a lost offset `CORRUPT_MESSAGE`, which is the answer among renumbered records | The old one staged a bug. **Weaker**: it showed that tidying keeps a sure loss sure, and now takes the answer for a doubtful one. The row above gets "out of range" after the same steps, so tidying may be what costs that here. To mend it, fetch before the tidying too, and require the same answer after it |
+| `ArchivedCountsTest.aLossIsStillToldWhenTheFilesAroundItAreTidied`, once `aLossStaysOutOfRange…` | It asserts the earliest offset after the jump, and for a lost offset `CORRUPT_MESSAGE`, which is the answer among renumbered records | The old one staged a bug. **Weaker**: it showed that tidying keeps a sure loss sure, and now takes the answer for a doubtful one. The mend is to fetch before the tidying too, and require the same answer after it. **The system does not meet that**: offset 15 is out of range after the first round, and gets `CORRUPT_MESSAGE` after nine more and the compaction |
 | `RootWatch` and `RemovalCheck`, in the product simulation | They took any gap in the whole log's files above the log's start for a fault. They now accept one that the root has recorded, if an operator has forced a trim that far. The aim is to excuse only the messages in it, where a forced trim excused all that a topic's own files lacked. Seeds and workload are the same | The gap is a new promise. **Weaker**: `RemovalCheck.onTrim` still has the old excuse, so the new one only adds to it, and the simulation would miss that bug's return. Nor need a gap lie above what the bucket had. To mend it, drop the old excuse where there is a bucket, and require a gap to begin at or above the files' end |
 
 ## Kafka's admin calls, settings and compaction
@@ -105,21 +106,21 @@ In both clients' tests, the scripted nodes of "messages of lost keys are not han
 | Test | What changed, and why | Verdict |
 | --- | --- | --- |
 | `StandbyCopiesTest.damage` | It flipped byte 44 of each copy's file. A standby's first commit is now large enough for the store to keep it in its log, so three files began with a hole, and the flip damaged nothing. It flips that byte, or the first that the file holds if that lies further on | The old one was wrong. As strict: every file must still be found damaged and made again in 25 s |
-| `FollowingTest.anAbsentStandbyHoldsNothingBackOnThePrimary` | It read from the log's start just as the primary's retention trimmed once more, about 10 s after the last publish, and got `TrimmedException`. At the same moment as before it checks the standby's start, and now also its end. It compares the two logs 10 s later | The old one had a race. **Weaker**, slightly: the standby has 10 s more to match the primary, and what that last trim takes is never compared. To mend it, also compare at the old moment, from a position that the trim spares |
+| `FollowingTest.anAbsentStandbyHoldsNothingBackOnThePrimary` | It read from the log's start just as the primary's retention trimmed once more, about 10 s after the last publish, and got `TrimmedException`. At the same moment as before it checks the standby's start, and now also its end. It compares the two logs 10 s later | The old one had a race. The new one gave the standby 10 s more to match the primary. **Mended**: it also compares the last MiB, which the trim spares, at the old moment. What that trim takes is still not compared |
 
 ## One controller for work that can wait
 
 | Test | What changed, and why | Verdict |
 | --- | --- | --- |
-| `CatchUpQueueTest.aLongFetchHasItsTurnAmongManyShortOnes` | It relied on one turn for each session, whatever its size. Sessions with long and short fetches must now get equal bytes, and all must be charged | The promise changed, and the new one is stricter on shares and on the total. **Weaker** on waiting: a fetch of 256 KiB that joined 50 busy sessions had to be served in 6 s. Now one of 128 KiB begins together with ten. To mend it, bound the wait of a long fetch that joins a crowd late |
+| `CatchUpQueueTest.aLongFetchHasItsTurnAmongManyShortOnes` | It relied on one turn for each session, whatever its size. Sessions with long and short fetches must now get equal bytes, and all must be charged | The promise changed, and the new one is stricter on shares and on the total. **Weaker** on waiting: a fetch of 256 KiB that joined 50 busy sessions had to be served in 6 s. Now one of 128 KiB begins together with ten. **The system does not meet the old bound**: in the old test, that fetch is served after 26.9 s |
 | Its two tests of `isBehind` | They fixed guesses from a segment's age, which let old bytes of open segments pass. Removed with that code. Every unmarked fetch of a client from 0.6 on is held, and `LateReadersTest` has the readers at the tail | The promise changed. **Weaker** for clients of 0.5, which mark nothing: their fetches still go by the segment's age, and these were the tests of that case. To mend it, test that such a client passes at the tail and is held when it is late |
 | `BackgroundBudgetTest`: repair's and readers' noise | They are one test, with the same noise and times | Stricter: readers must get 12 MB/s, where it was 8, and repair must yield too |
-| Its `noiseIsForgottenAlsoWhileReadersRunAtSpeed` | It allows 12 s to forget noise, where it allowed 8. Work runs freely meanwhile, where it was held to a harmless 40 MB/s | Nothing shows that the old limit was wrong. **Weaker**: it guards [a fixed bug](bugs/high-peak-never-forgotten.md), and work may now raise a delay of 1 ms to 30 for 4 s longer. To mend it, forget within 8 s |
-| Its `aSingleStallIsNoNoiseAndNoiseIsForgotten` | Removed with `UsualPeak` | **Weaker**: no test here asks that one stall leaves the usual delay as it was. `anUpsetWhenWorkBeginsIsForgotten` has a long upset, and allows 30 s to return to the usual. To mend it, stall once and require that work yields as before |
-| Its `itKeepsItsFloorWhileTheDelayKeepsRising` | The delay now jumps to ten times the usual and rises from there, where it rose from the usual. It has three kinds of work, where it had repair, and the same bounds. No reason is recorded | Nothing shows that the old one was wrong. **Weaker**: a jump is easier to notice than a gradual rise. `CatchUpQueueTest` has such a rise only for readers, with up to twice the least rate. To mend it, run the old rise too |
+| Its `noiseIsForgottenAlsoWhileReadersRunAtSpeed` | It allows 12 s to forget noise, where it allowed 8. Work runs freely meanwhile, where it was held to a harmless 40 MB/s | Nothing shows that the old limit was wrong. It guards [a fixed bug](bugs/high-peak-never-forgotten.md). **Mended**: `noiseIsForgottenWithinEightSecondsOfHarmlessWork` has the old steps and bounds. Where work runs freely, the system does not forget within 8 s: it then takes 784 MB/s, where 60 are allowed. That case keeps its 12 s |
+| Its `aSingleStallIsNoNoiseAndNoiseIsForgotten` | Removed with `UsualPeak` | No test asked that one stall leaves the usual delay as it was. **Mended**: `aSingleStallIsNoNoise` stalls once, and work must yield within the same bounds as without a stall |
+| Its `itKeepsItsFloorWhileTheDelayKeepsRising` | The delay now jumps to ten times the usual and rises from there, where it rose from the usual. It has three kinds of work, where it had repair, and the same bounds. No reason is recorded | Nothing shows that the old one was wrong. A jump is easier to notice than a gradual rise. **Mended**: `itKeepsItsFloorWhileTheDelayRisesFromTheUsual` has the old rise and bounds, for all three kinds |
 | Its `repairLeavesFullLinksToPublishersButOnlyForTenSeconds` | The patience is gone. Saturated publishers leave repair a ninth of what is appended, from the start | The promise changed, and the new one is tested as closely. Repair had to pass 12 MB/s in the end, however little was appended. It may now stay at its floor for as long as publishers are saturated |
 | Its `readersGainOnABrokerThatPublishesMostOfWhatItStores` | That floor and the broker's own copies could exceed its link. Readers get 1.5 times the node's part of the log, and are to turn to other replicas for the rest | The promise is narrower. **Weaker**: of 100 MB/s stored and 80 published, readers had to get 100. Now 45 to 55 is required, and no bytes count as published. Nothing here tests the turn to other replicas, and [the design's notes](one-background-budget.md) say that readers keep trying the writer. To mend it, show on a cluster that a late reader gains while one broker takes most publishes |
-| Its three tests of lulls | Lulls are no longer a state. A log that grows elsewhere still sets a limit, which ends after a second of quiet, where it was 200 ms. Rare appends are in the test of a light publisher | For lulls the promise changed. **Weaker** for rare appends: the old one required that readers stay paced between them. The new one has only a least rate, so work with no limit would pass. To mend it, bound the appends' p99 there |
+| Its three tests of lulls | Lulls are no longer a state. A log that grows elsewhere still sets a limit, which ends after a second of quiet, where it was 200 ms. Rare appends are in the test of a light publisher | For lulls the promise changed. **Weaker** for rare appends: the old one required that readers stay paced between them. The new one has only a least rate, so work with no limit would pass. The mend is to bound the appends' p99 there. **The system does not keep it within twice the usual 9.5 ms**, the bound of other tests here. In the first 12 s of catching up it is 52 ms with an append every 100 ms on 125 MB/s, and 124 ms with one every 300 ms on 1,250 MB/s |
 | `BackgroundWorkTest` | Its p99 comes from `Scene`, which clears the samples as it takes it | As strict. They were cleared at that point before |
 | `LateReadersTest.membersThatShareTheKeysAreChargedOnlyForTheirShares` | Its rising delay goes into the disk's stage, beside the real syncs, since a test can no longer add a signal | The same load and limit. As strict, if that still holds the budget at its floor, which neither version asserts |
 | `UnevenLinksTest`, itself new in 0.7 | To see that the fault had struck, it looked only at the end of the second second. Readers that had recovered by then failed it. It wants the same lag after the first second or the second | The old one failed a quick recovery. Its limits are as strict. Its case with seed 12 misses them, and is [expected to fail](bugs/members-settle-slowly-across-zones.md) |

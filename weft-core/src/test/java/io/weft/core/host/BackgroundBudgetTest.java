@@ -86,6 +86,32 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void noiseIsForgottenWithinEightSecondsOfHarmlessWork() {
+        run(3, mb -> nowNs / (50 * MS) % 5 == 0 ? 100 : 1);
+        for (int ms = 0; ms < 8000; ms++, nowNs += MS) {
+            budget.spend(Work.CATCHING_UP, budget.waitNs(Work.CATCHING_UP, nowNs) == 0 ? 40_000 : 0, nowNs);
+            budget.onDelay(Stage.DISK, 0, 0, nowNs);
+            budget.onDelay(Stage.REPLICA, MS, 0, nowNs);
+        }
+        assertThat(run(8, mb -> recentMbPerS > 50 ? 30 : 1, Work.CATCHING_UP)[0])
+                .isBetween(8.0, 60.0);
+    }
+
+    @Test
+    void aSingleStallIsNoNoise() {
+        run(1, mb -> 1);
+        run(1, mb -> nowNs < 1050 * MS ? 100 : 1);
+        assertThat(run(8, mb -> recentMbPerS > 50 ? 10 : 1, Work.REPAIR)[0]).isBetween(20.0, 50.0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPAIR", "REBALANCE", "CATCHING_UP"})
+    void itKeepsItsFloorWhileTheDelayRisesFromTheUsual(Work work) {
+        run(1, mb -> 1);
+        assertThat(run(8, mb -> Math.pow(10, nowNs / 1e9 - 1), work)[0]).isBetween(0.35, 1.0);
+    }
+
+    @Test
     void publishersThatLackHeadroomLeaveEachKindItsFloor() {
         appendBytes = 100_000;
         run(1, mb -> 1);

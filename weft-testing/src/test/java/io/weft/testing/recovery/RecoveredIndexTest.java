@@ -154,6 +154,7 @@ class RecoveredIndexTest {
                 .usingRecursiveComparison()
                 .ignoringFields("through", "numbering", "places")
                 .isEqualTo(given);
+        assertThat(after.through()).isEqualTo(holeEnd);
         assertThat(after.numbering()).isEqualTo(given.numbering().withBaseAt(holeEnd));
         assertThat(after.places())
                 .containsExactly(

@@ -159,7 +159,10 @@ class FollowingTest {
         sites.awaitCaughtUp(sites.west);
         assertThat(sites.west.status().start()).isGreaterThan(200);
         assertThat(sites.west.status().end()).isEqualTo(310);
-        // Retention trims once more when the last segments have closed, which must not fall between the two reads.
+        // Retention trims once more when the last segments have closed, but spares the last MiB.
+        long spared = 310 - (1 << 20) / (60 << 10);
+        assertThat(sites.readFrom(sites.west, spared)).hasSize(17).isEqualTo(sites.readFrom(sites.east, spared));
+        // That trim must not fall between the next two reads.
         sites.world.run(ofSeconds(10));
         assertThat(sites.readAll(sites.west)).isNotEmpty().isEqualTo(sites.readAll(sites.east));
     }

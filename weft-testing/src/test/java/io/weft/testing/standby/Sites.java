@@ -163,6 +163,12 @@ final class Sites {
                 cluster.await(client(cluster).reader().from(report.start()).openAsync()));
     }
 
+    SortedMap<Long, String> readFrom(SimCluster cluster, long start) {
+        return readTo(
+                cluster.status().end(),
+                cluster.await(client(cluster).reader().from(start).openAsync()));
+    }
+
     SortedMap<Long, String> readTo(long end, Reader reader) {
         SortedMap<Long, String> read = new TreeMap<>();
         for (int polls = 0; !reader.isActive() || reader.position() < end; polls++) {
