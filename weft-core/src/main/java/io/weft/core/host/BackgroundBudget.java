@@ -32,7 +32,7 @@ public final class BackgroundBudget {
     private static final long STEP_NS = 4_000_000;
 
     /** What an idle budget saves up, so that a short read does not wait for the rate to grow. */
-    private static final int SAVED_BYTES = 128 << 10;
+    private static final int SAVED_BYTES = 224 << 10;
 
     /** Of the node's part of the log, a standby may always fetch so many times as much. */
     private static final double KEEP_UP_SHARE = 1.05;
@@ -253,8 +253,11 @@ public final class BackgroundBudget {
         return delays.isFarOff() ? CYCLE_NS / 4 : Math.max(REST_NS, Math.min(CYCLE_NS / 4, 3 * delays.longestNs()));
     }
 
+    /** A rest would show nothing once publishing has stopped. */
     private long restLeftNs() {
-        return isIdle() || isQuiet(paidNs) ? 0 : Math.max(0, wholeRestNs() - cycleNs());
+        long restNs = wholeRestNs();
+        boolean isPublishing = delays.hasHeardSince(paidNs - restNs) || paidNs - grewNs < restNs;
+        return isIdle() || !isPublishing ? 0 : Math.max(0, restNs - cycleNs());
     }
 
     /** A place in a queue. Its bytes are spent when it comes, so one that is not taken up holds up no other. */

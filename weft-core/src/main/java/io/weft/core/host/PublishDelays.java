@@ -69,7 +69,7 @@ final class PublishDelays {
             if (count > 0) {
                 long meanNs = stage.sumNs.sumThenReset() / count;
                 stage.onInterval(meanNs, effort, restedNs, nowNs);
-                excessNs += meanNs - stage.usual.ns();
+                excessNs += meanNs - usualNs(stage);
                 heardNs = nowNs;
                 crossed |= stage != stages[Stage.DISK.ordinal()];
                 mostNs = Math.max(mostNs, meanNs);
@@ -88,6 +88,14 @@ final class PublishDelays {
             return excessNs <= 0 ? Verdict.USUAL : Verdict.RAISED;
         }
         return falls ? Verdict.FALLING : Verdict.LATE;
+    }
+
+    /** Appends to and from this node take the same way, and rare ones of either kind may miss rest after rest. Their usual is then far off. */
+    private long usualNs(Series stage) {
+        Series writer = stages[Stage.WRITER.ordinal()];
+        Series replica = stages[Stage.REPLICA.ordinal()];
+        long otherNs = stage == writer ? replica.usual.ns() : stage == replica ? writer.usual.ns() : 0;
+        return otherNs > FAR_OFF * stage.usual.ns() ? otherNs : stage.usual.ns();
     }
 
     boolean hasHeardSince(long sinceNs) {

@@ -219,6 +219,9 @@ final class FeedLane {
 
         private long reservedBytes;
 
+        /** What must be paid for before it asks, if it is far behind. A crowd that sent first and paid later would do so all at once. */
+        private long unpaidBytes = LEAST_LATE_BYTES;
+
         private long lastTurn = ++turns;
 
         private boolean demanding;
@@ -253,7 +256,7 @@ final class FeedLane {
                 peer.blocked.add(this);
                 return;
             }
-            if (late != null && isLate() && !late.covers(LEAST_LATE_BYTES, Long.MAX_VALUE)) {
+            if (late != null && isLate() && !late.covers(unpaidBytes, Long.MAX_VALUE)) {
                 releaseRoom();
                 return;
             }
@@ -363,7 +366,7 @@ final class FeedLane {
             turnBytes = hasTurn ? quotas.turnBytes(user) : 0;
             missedBytes = 0;
             BackgroundCredit paying = isLate() ? late : null;
-            turnBytes = paying == null ? turnBytes : Math.min(turnBytes, Math.max(1, paying.bytes()));
+            turnBytes = paying == null ? turnBytes : Math.min(turnBytes, paying.bytes());
             long allowedBytes = turnBytes;
             try {
                 if (answer.end() == position && isQuiet()) {
@@ -375,6 +378,12 @@ final class FeedLane {
                 long expandedBytes = 0;
                 while (goesOn && position < answer.end() && creditBytes > 0 && turnBytes > 0 && maySend()) {
                     Piece piece = select(answer);
+                    int pieceBytes = piece.items().readableBytes();
+                    if (paying != null && pieceBytes > paying.bytes() - (allowedBytes - turnBytes)) {
+                        unpaidBytes = pieceBytes;
+                        break;
+                    }
+                    unpaidBytes = LEAST_LATE_BYTES;
                     expandedBytes += piece.expandedBytes();
                     goesOn = send(piece) && expandedBytes < Selector.ENOUGH_EXPANDED_BYTES;
                 }
