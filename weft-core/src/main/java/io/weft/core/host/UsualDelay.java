@@ -6,11 +6,12 @@ import java.util.Arrays;
  * What one stage of publishing takes without background work. It is the ninth decile of intervals that had none, since a tail latency is made
  * of the worst ones, and noise that is there anyway must not count.
  *
- * <p>A rise that is seen only in rests may be a passing upset, as when a crowd connects, and would then excuse full queues. So it holds only until an
- * interval is far quicker than any of the last rest, except for the part that is trusted. That grows with each rest that shows the rise again, slowly at first.
+ * <p>A rise that is seen only in rests may be a passing upset, as when a crowd connects, and would then excuse full queues. So it holds only until a few
+ * intervals in a row are far quicker than any of the last rest, except for the part that is trusted. That grows with each rest that shows the rise again, slowly at first.
  */
 final class UsualDelay {
     private static final double TRUST_GROWTH = 1.3;
+    private static final int FEW_INTERVALS = 4;
     private static final long BETWEEN_RESTS_NS = 1_000_000_000;
     private static final long FEW_RESTS_NS = 7 * BETWEEN_RESTS_NS;
 
@@ -23,6 +24,7 @@ final class UsualDelay {
     /** Of the last rest. */
     private long quickestNs;
 
+    private long quickInARow;
     private long restedNs = Long.MIN_VALUE;
     private double trustFactor = 1;
     private long roseNs = Long.MIN_VALUE;
@@ -58,7 +60,8 @@ final class UsualDelay {
 
     /** The mean of an interval beside background work. */
     void see(long meanNs) {
-        if (2 * meanNs < quickestNs) {
+        quickInARow = 2 * meanNs < quickestNs ? quickInARow + 1 : 0;
+        if (quickInARow >= FEW_INTERVALS) {
             mostNs = Math.min(mostNs, Math.max(2 * meanNs, trustedNs));
         }
     }
