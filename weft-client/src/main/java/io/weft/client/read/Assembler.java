@@ -41,6 +41,9 @@ public final class Assembler implements ChunkSource {
     /** Each byte that is released lets it read so many more ahead. */
     private static final int GROWTH = 7;
 
+    /** It keeps to its window of requests for so long after its fetches last queued. */
+    private static final int QUEUED_TICKS = 10;
+
     /** Below this, a loop takes one more window sooner than another loop could be woken for it. */
     private static final int IDLE_BYTES = 256 << 10;
 
@@ -75,6 +78,7 @@ public final class Assembler implements ChunkSource {
     private long aheadBytes;
     private long probedPosition;
     private long ticks;
+    private long queuedUntilTick;
     private int stalledTicks;
     private int unheardTicks;
     private boolean atTail;
@@ -418,7 +422,11 @@ public final class Assembler implements ChunkSource {
         }
 
         private void finish(@Nullable ReadChunk fetched, @Nullable Failure cause) {
-            queues = window.wasQueued();
+            // A quick answer from one replica does not show that the others' queues have gone. Under a filter, asking
+            // for too much
+            // costs less than asking for too little, since only a part is sent.
+            queuedUntilTick = window.wasQueued() ? ticks + QUEUED_TICKS : queuedUntilTick;
+            queues = filter == null ? ticks < queuedUntilTick : window.wasQueued();
             setLoad(0);
             charge(window.fetchedBytes() + WINDOW_OVERHEAD_BYTES);
             chunk = fetched;

@@ -80,7 +80,7 @@ final class Head {
 
     /** Whether a reader at a position is far behind. Any loop may ask. */
     boolean isOld(long position) {
-        return sources.mayBeOld(position);
+        return sources.isOld(position);
     }
 
     /** From any loop. */

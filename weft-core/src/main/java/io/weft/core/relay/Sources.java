@@ -51,7 +51,6 @@ final class Sources {
     private final Map<String, Long> fullUntilNs = new HashMap<>();
     private final Ground wholeLog = new Ground(this::askEnd, () -> {});
     private volatile long recentPosition;
-    private volatile boolean isUnsure;
     private long nextQuestionNs;
 
     /** The loops of {@code workers} fetch and check for it, and the first is its own. */
@@ -143,6 +142,7 @@ final class Sources {
         return !isPulled || memory.take(bytes);
     }
 
+    /** Any loop may ask. */
     boolean isOld(long position) {
         return position < recentPosition;
     }
@@ -153,19 +153,11 @@ final class Sources {
         if (loop.nowNs() - nextQuestionNs >= 0) {
             nextQuestionNs = loop.nowNs() + Times.CACHED_NS;
             SeekTime recent = new SeekTime(loop.wallMs() - NANOSECONDS.toMillis(OLD_BEATS * FeedMessages.HEARTBEAT_NS));
-            isUnsure = recentPosition == 0;
-            forRecent.get(0).index().ask(recent, Times.CALL_NS, found -> learn(found.position()), failure -> learn(recentPosition));
+            forRecent
+                    .get(0)
+                    .index()
+                    .ask(recent, Times.CALL_NS, found -> recentPosition = found.position(), failure -> {});
         }
-    }
-
-    private void learn(long recent) {
-        recentPosition = recent;
-        isUnsure = false;
-    }
-
-    /** The same as {@link #isOld}, but true until its first question has been answered. Any loop may ask. */
-    boolean mayBeOld(long position) {
-        return isUnsure || isOld(position);
     }
 
     private FeedServers servers() {
