@@ -26,7 +26,7 @@ public final class BackgroundBudget {
     private static final long INTERVAL_NS = PublishDelays.INTERVAL_NS;
     private static final long QUIET_NS = 40 * INTERVAL_NS;
     private static final long REST_NS = 8 * INTERVAL_NS;
-    private static final long CYCLE_NS = 10 * REST_NS;
+    static final long CYCLE_NS = 10 * REST_NS;
 
     /** Work comes in steps of about this much of its rate, so that no burst is long enough to hold up an append. */
     private static final long STEP_NS = 4_000_000;

@@ -12,8 +12,6 @@ import java.util.Arrays;
 final class UsualDelay {
     private static final double TRUST_GROWTH = 1.3;
     private static final int FEW_INTERVALS = 4;
-    private static final long BETWEEN_RESTS_NS = 1_000_000_000;
-    private static final long FEW_RESTS_NS = 7 * BETWEEN_RESTS_NS;
 
     private final long[] learntNs = new long[128];
     private long learnt;
@@ -42,12 +40,12 @@ final class UsualDelay {
 
     /** The same for one in a rest, with nothing left of that work in any queue. */
     void learnInRest(long meanNs, long times, long nowNs) {
-        quickestNs = restedNs < nowNs - BETWEEN_RESTS_NS ? meanNs : Math.min(quickestNs, meanNs);
+        quickestNs = restedNs < nowNs - BackgroundBudget.CYCLE_NS / 2 ? meanNs : Math.min(quickestNs, meanNs);
         restedNs = nowNs;
         mostNs = Math.max(mostNs, meanNs);
         learn(meanNs, times);
-        if (meanNs > TRUST_GROWTH * trustedNs && roseNs < nowNs - BETWEEN_RESTS_NS) {
-            trustFactor = TRUST_GROWTH * (roseNs < nowNs - FEW_RESTS_NS ? 1 : trustFactor);
+        if (meanNs > TRUST_GROWTH * trustedNs && roseNs < nowNs - BackgroundBudget.CYCLE_NS / 2) {
+            trustFactor = TRUST_GROWTH * (roseNs < nowNs - 7 * BackgroundBudget.CYCLE_NS / 2 ? 1 : trustFactor);
             roseNs = nowNs;
             trustedNs = trustedNs == 0 ? meanNs : Math.min(meanNs, (long) (trustedNs * trustFactor));
         }
