@@ -123,7 +123,7 @@ final class HeadPlaces {
         // What holds back only a few may be their own links.
         boolean isFull = 4 * need(heard, Seat::isShort) >= heardNeed;
         boolean isQueued = heard.stream().anyMatch(seat -> seat.hold() == Hold.LINK);
-        double served = server.got * (server.need / Math.max(1, heardNeed));
+        double served = served(server);
         if (isFull) {
             excess = served < Standing.CATCH_UP * server.need ? server.need - served / Seating.SPARE : 0;
             if (isQueued) {
@@ -213,10 +213,13 @@ final class HeadPlaces {
                 .orElse(null);
     }
 
-    /** If most of a server's readers have found it silent or slow, all are given others. That says nothing of its capacity. */
+    /** If most of a server's readers have found it silent or slow, all are given others. That measures it only if its link has a queue. */
     private void evacuate(Server server, Set<Seat> told) {
         List<Seat> seats = server.seats().filter(seat -> seat.weight > 0).toList();
         if (2 * seats.stream().filter(seat -> seat.shuns).count() > seats.size()) {
+            if (seats.stream().anyMatch(seat -> seat.hold() == Hold.LINK)) {
+                server.capacity.onFull(served(server), server.need, clockNs.getAsLong());
+            }
             server.capacity.onShunned(clockNs.getAsLong());
             for (Seat seat : seats) {
                 seating.move(seat, placeFor(seat, ""));
@@ -310,6 +313,11 @@ final class HeadPlaces {
 
     private Stream<Server> far(Seat seat, boolean allowed) {
         return allowed ? seat.choice.far.get().stream().map(seating::server) : Stream.empty();
+    }
+
+    /** Readers that have not reported are taken to fare like the others. */
+    private static double served(Server server) {
+        return server.got * (server.need / Math.max(1, need(server.seats().toList(), seat -> seat.standing != null)));
     }
 
     private static double need(List<Seat> seats, Predicate<Seat> counts) {
