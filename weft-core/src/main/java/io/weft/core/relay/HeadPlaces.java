@@ -157,7 +157,7 @@ final class HeadPlaces {
         boolean fitsOne = isFull ? portion.need <= goal : seats.stream().allMatch(Seat::isLosing);
         if (fitsOne || !isQueued) {
             Server roomy = roomFor(portion.any(), portion.need, isQueued, any -> true);
-            Server to = roomy != null || isQueued || !isFull
+            Server to = roomy != null || (isQueued && maySplit(portion)) || !isFull
                     ? roomy
                     : lessFull(portion.any(), portion.need, goal, each -> each.isWell(clockNs.getAsLong()));
             if (to != null) {
@@ -165,6 +165,9 @@ final class HeadPlaces {
                 touched.add(to);
                 return;
             }
+        }
+        if (!maySplit(portion)) {
+            return;
         }
         int mostHeads = portion.crowd.portions.size() + MOST_NEW_HEADS;
         seats.sort(Comparator.comparingDouble(Seat::pace));
@@ -182,6 +185,11 @@ final class HeadPlaces {
                 }
             }
         }
+    }
+
+    /** Whether a crowd is most of its head's work. Any other moves whole or stays, since its parts would each be gathered again. */
+    private static boolean maySplit(Portion portion) {
+        return portion.seats.size() == 1 || 2 * portion.need > portion.server.need;
     }
 
     /** The best of the other servers that have room, with room that has been seen first. Other zones count once one would need more than any here has served. */
