@@ -40,6 +40,12 @@ final class ShardFailover {
      */
     private final Set<Long> besideLastLeader = new HashSet<>();
 
+    /** The others of that rack that were up when this term began. */
+    private List<Member> rackMates = List.of();
+
+    /** Whether one of those has died too. An owner there that has yet to answer is then waited for no longer. */
+    private boolean isRackLost;
+
     ShardFailover(LeaderTerm leadership, RootState state, Consensus consensus, Pinger pinger) {
         this.consensus = consensus;
         this.leadership = leadership;
@@ -48,6 +54,7 @@ final class ShardFailover {
         this.remedies = leadership.remedies();
         this.standbys = new Standbys(leadership, state);
         leadership.onViewChange(this::relieveSlowOwners);
+        leadership.onViewChange(this::followLastLeadersRack);
     }
 
     /** The election is evidence enough, unless elections have not been helping. A leader that stops in good order has no shards left by then. */
@@ -55,6 +62,11 @@ final class ShardFailover {
         ClusterView view = state.view();
         Member last = view.members().get(view.leader());
         if (last != null && last.id() != consensus.leader() && !last.rack().isEmpty()) {
+            rackMates = view.members().values().stream()
+                    .filter(member -> member.up()
+                            && member.id() != last.id()
+                            && member.rack().equals(last.rack()))
+                    .toList();
             view.shards().stream()
                     .map(shard -> view.members().get(shard.node()))
                     .filter(member -> member != null && member.rack().equals(last.rack()))
@@ -104,7 +116,20 @@ final class ShardFailover {
         }
     }
 
+    private void followLastLeadersRack() {
+        if (!besideLastLeader.isEmpty() && !isRackLost) {
+            isRackLost = rackMates.stream().anyMatch(mate -> !state.view().isUp(mate.id(), mate.incarnation()));
+            if (isRackLost) {
+                besideLastLeader.removeIf(pinger::hasEverAnswered);
+                relieveSuspects();
+            }
+        }
+    }
+
     private boolean isSuspect(ShardInfo shard, long longerNs) {
+        if (isRackLost && longerNs == 0 && besideLastLeader.contains(shard.incarnation())) {
+            return !pinger.hasEverAnswered(shard.incarnation());
+        }
         return pinger.isSuspect(shard.incarnation(), longerNs, besideLastLeader.contains(shard.incarnation()) ? 0 : 2);
     }
 
