@@ -80,7 +80,7 @@ Two tests staged their loss by forcing a trim of messages that the object store 
 | Test | What changed, and why | Verdict |
 | --- | --- | --- |
 | `BehindTest.onlyMessagesOfTheSlotsThatAreBehindCount` | It needed the log's first message to lie outside the hung member's slots, which one seed in eight misses. It now picks the hung member so | The old one relied on chance. As strict |
-| `ConditionsTest.aNewOwnerLoadsItsKeysOnceItIsAskedForAnOldOne` and `OldConditionsTest.aNewOwnerLoadsTheKeysAboveHiddenMessages` | They count answers 2 s after a restart, and took the owner to stay. But the leader gathers the shards after 2 s of calm, and a trace showed those next owners loading their keys in the counted calls. The tests had passed while a restart counted as two failovers, which put that off. They now wait for the gathering before their first call. The 2 s, the calls and the exact count are the same | Not yet read |
+| `ConditionsTest.aNewOwnerLoadsItsKeysOnceItIsAskedForAnOldOne` and `OldConditionsTest.aNewOwnerLoadsTheKeysAboveHiddenMessages` | They count answers 2 s after a restart, and took the owner to stay. But the leader gathers the shards after 2 s of calm, and a trace showed those next owners loading their keys in the counted calls. The tests had passed while a restart counted as two failovers, which put that off. They now wait for the gathering before their first call. The 2 s, the calls and the exact count are the same | As strict. They now begin a little later |
 | `ManyFiltersTest` | It compared what a reader had with what was acknowledged at that moment, though a reader can be first, and dropped messages beyond the last acknowledgement unchecked. It now compares all of them once every batch is acknowledged | The old one was wrong. Stricter |
 | The tests in Python and Node.js that publishers and members keep to their history | Their mock's error has a real node's headers, since a proxy's error had passed for Weft's. The assertions are the same | As strict. `GoingOnTest` checks that a node marks its errors |
 

@@ -8,6 +8,7 @@ Each has a line under the known issues of the [README](../../README.md#known-iss
 
 | Bug | What happened |
 | --- | --- |
+| [moves-split-crowds-at-full-size](moves-split-crowds-at-full-size.md) | Near the peak, readers' moves have heads gather twice, and publishers fall behind |
 | [restarted-voter-is-slow-on-full-cores](restarted-voter-is-slow-on-full-cores.md) | On processors that others fill, a restarted voter takes 15 to 20 s to vote again |
 | [group-crosses-recoverys-hole-untold](group-crosses-recoverys-hole-untold.md) | A group that stands below a recovery's holes passes them with no error |
 | [stress-many-late-groups-hide-every-alert](stress-many-late-groups-hide-every-alert.md) | When many groups are behind, status and the metrics show none as behind |
@@ -74,6 +75,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [held-offset-removal-passes-under-load](held-offset-removal-passes-under-load.md) | A held-up removal of Kafka offsets was answered once, on a busy machine |
 | [two-answers-seen-once](two-answers-seen-once.md) | A superseded primary did not answer a publish, and an abort amid an outage got a fatal error |
 | [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [key-sharing-violation-unexplained](reading/key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
@@ -86,6 +88,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [fled-server-is-filled-again](fled-server-is-filled-again.md) | Readers were sent back to a full server every ten seconds |
+| [lost-zone-waits-for-silent-owner](lost-zone-waits-for-silent-owner.md) | After a zone was lost with the leader, a shard there stood for two more pings |
 | [held-probe-makes-avoided-broker-silent](held-probe-makes-avoided-broker-silent.md) | A client left a running broker when one link and its probe were both held up |
 | [restart-repair-crawls-beside-any-publisher](restart-repair-crawls-beside-any-publisher.md) | Beside any publisher, repair copied 80 KB in a round trip |
 | [pausing-brokers-declared-dead](pausing-brokers-declared-dead.md) | In large clusters, running nodes were declared dead for pauses of under a second |

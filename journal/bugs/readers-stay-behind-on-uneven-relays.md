@@ -9,6 +9,6 @@ Those clients had good links and were under 60% busy where we looked. The five w
 
 **Cause.** Not traced. The run did not record which head served whom. A crowd that is behind may stay at a head whose link has no room for it to gain.
 
-**Fix.** [Readers now leave full servers](../losing-ground.md). It stays open until a run of that size has shown it.
+**Fix.** [Readers now leave full servers](../losing-ground.md). But [at that size](../machines-of-0.7.md#the-answer-for-kestrel) readers of one to eight clients still fell out of retention.
 
 **Test.** `UnevenLinksTest` has the small cases.
