@@ -3,6 +3,19 @@
 [Where the time goes](where-the-time-goes.md) named three things: a broker's frames for each batch, the wait for ordering, and the tail of `single`.
 Figures are from idle 32-vCPU AMD EPYC virtual machines with JDK 25, five nodes and f = 2, unless they say otherwise. No run had a violation.
 
+## What the ways to catch up cost it
+
+Nothing that shows. These are three runs of each in turn, at 7f1683ffa.
+
+```sh
+bench/point --retention 512MiB --prime 15 --prime-rate 600000 --warmup 1 --seconds 6 --rates 500000
+```
+
+| | 0.6 | Now |
+| --- | --- | --- |
+| Ack p50 / p99, ms | 4.9 / 10.4, 4.9 / 9.5, 5.4 / 10.2 | 4.9 / 10.2, 4.6 / 9.0, 4.8 / 9.5 |
+| Server cores | 5.8, 5.5, 5.8 | 5.6, 5.6, 5.6 |
+
 ## A broker's frames
 
 Probes of replicas and their answers were 1.77 of a busy broker's 9.37 frames for each batch. A writer now probes a replica only five times a second while it takes its usual time, which leaves 0.23 and 7.82, as counted in the simulator.
