@@ -76,7 +76,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [starved-tls-cluster-answers-no-command](starved-tls-cluster-answers-no-command.md) | On starved processors, a cluster with TLS answered no command |
-| [held-offset-removal-passes-under-load](held-offset-removal-passes-under-load.md) | A held-up removal of Kafka offsets was answered once, on a busy machine |
+| [held-offset-removal-passes-under-load](held-offset-removal-passes-under-load.md) | A held-up removal of Kafka offsets was answered on a busy machine |
 | [two-answers-seen-once](two-answers-seen-once.md) | A superseded primary did not answer a publish, and an abort amid an outage got a fatal error |
 | [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [key-sharing-violation-unexplained](reading/key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
